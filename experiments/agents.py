@@ -33,3 +33,6 @@ class Agent:
 
     def send_gradient(self, context: VisitContext, encoder_gradient: Vector) -> Vector:
         return encoder_gradient
+
+    def alter_update(self, context: VisitContext, update: Vector, max_norm: float) -> None:
+        """Only a protected node builds its whole update, and may change it in place up to max_norm."""

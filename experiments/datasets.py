@@ -2,10 +2,12 @@
 
 import gzip
 import json
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Protocol
 
 import numpy as np
+from numpy.typing import NDArray
 
 from guildhall.accounting.manifest import ModelSpec, Task
 from guildhall.accounting.records import compute_sha256
@@ -16,6 +18,7 @@ from guildhall.data.sources import Dataset
 from guildhall.data.synthetic import SYNTHETIC_TASKS, SyntheticDataset
 
 PROBE_SAMPLE_COUNT = 256
+RowFilter = Callable[[Batch], NDArray[np.bool_]]
 ModelOptions = dict[str, bool | int | float | str]
 
 
@@ -30,6 +33,20 @@ class MemoryDataset:
         return self._batch[indexes % self.sample_count]
 
 
+class FilteredDataset:
+    """Replaces each row that is_included rejects by a later one. dataset must be too large to repeat rows."""
+
+    def __init__(self, dataset: Dataset, is_included: RowFilter) -> None:
+        self.sample_count, self.digest = dataset.sample_count, dataset.digest
+        self._dataset = dataset
+        self._is_included = is_included
+
+    def read_batch(self, indexes: Indexes) -> Batch:
+        while not (is_included := self._is_included(batch := self._dataset.read_batch(indexes))).all():
+            indexes = (indexes + ~is_included) % self.sample_count
+        return batch
+
+
 class DataSupply(Protocol):
     spec: ModelSpec
     generator: np.random.Generator
@@ -40,6 +57,11 @@ class DataSupply(Protocol):
 
     def draw_dataset(self, task_weights: list[float], row_factor: int = 1) -> Dataset:
         """Return row_factor times one member's samples, which no earlier call has returned."""
+
+    def draw_filtered_dataset(
+        self, task_weights: list[float], row_factor: int, is_included: RowFilter
+    ) -> Dataset:
+        """Like draw_dataset, with only the rows that is_included accepts."""
 
 
 class SyntheticSupply:
@@ -54,6 +76,11 @@ class SyntheticSupply:
         seed = int(self.generator.integers(1 << 62))
         source = SyntheticSource(seed=seed, sample_count=row_factor * 10**8, task_weights=tuple(task_weights))
         return SyntheticDataset(source, self.spec)
+
+    def draw_filtered_dataset(
+        self, task_weights: list[float], row_factor: int, is_included: RowFilter
+    ) -> Dataset:
+        return FilteredDataset(self.draw_dataset(task_weights, row_factor), is_included)
 
 
 def read_clinc_examples(directory: Path) -> tuple[tuple[Task, ...], dict[str, list[Example]]]:
@@ -89,9 +116,13 @@ class ClincSupply:
 
     def draw_dataset(self, task_weights: list[float], row_factor: int = 1) -> Dataset:
         """A weight only decides whether its task is included."""
-        rows = np.flatnonzero(np.array(task_weights)[self._unused.tasks])[
-            : row_factor * self._rows_per_member
-        ]
+        return self.draw_filtered_dataset(task_weights, row_factor, lambda batch: batch.tasks >= 0)
+
+    def draw_filtered_dataset(
+        self, task_weights: list[float], row_factor: int, is_included: RowFilter
+    ) -> Dataset:
+        row_weights = np.array(task_weights)[self._unused.tasks] * is_included(self._unused)
+        rows = np.flatnonzero(row_weights)[: row_factor * self._rows_per_member]
         dataset = MemoryDataset(self._unused[rows])
         self._unused = self._unused[np.delete(np.arange(len(self._unused)), rows)]
         return dataset

@@ -17,8 +17,10 @@ from experiments.strategic_agents import (
 from guildhall.backends.interface import CutTensor
 from guildhall.data.batch import Batch, Indexes, count_labels
 from guildhall.data.sources import Dataset
-from guildhall.formats.weights import Vector
+from guildhall.formats.weights import Vector, split_weights
 from guildhall.learning.traversal import EncoderPass
+from guildhall.learning.vectors import compute_norm
+from guildhall.protection.projections import NORM_TOLERANCE_FACTOR
 
 
 class RunnerUpLabels(StrategicAgent):
@@ -89,3 +91,32 @@ class WeightScaling(GeneratedSamples, CraftedGradient):
 
     def choose_direction(self, context: VisitContext) -> Vector:
         return (context.weights - context.model.initial_weights) / context.scale
+
+
+class ZeroedLastLayer(AlteredData):
+    def alter_update(self, context: VisitContext, update: Vector, max_norm: float) -> None:
+        for part in list(split_weights(update, context.model.parameter_shapes).values())[-2:]:
+            part[:] = 0
+
+
+class MaximalUpdate(StrategicAgent):
+    """Scales its update to the norm that the custodian's estimate almost always accepts."""
+
+    def alter_update(self, context: VisitContext, update: Vector, max_norm: float) -> None:
+        update *= np.float32(0.75 * NORM_TOLERANCE_FACTOR * max_norm / (compute_norm(update) or 1))
+
+
+class MaximalReversal(MaximalUpdate, ReversedSteps):
+    """Has no data. It pulls the whole model toward its moving average, or away from it if sign is -1."""
+
+    def __init__(self, dataset: Dataset, supply: DataSupply, rate: float, sign: int = 1) -> None:
+        super().__init__(dataset, supply, 1, rate)
+        self._sign = sign
+
+    def send_gradient(self, context: VisitContext, encoder_gradient: Vector) -> Vector:
+        return encoder_gradient
+
+    def alter_update(self, context: VisitContext, update: Vector, max_norm: float) -> None:
+        if (direction := self.choose_direction(context)).any():
+            update[:] = -self._sign * direction * context.scale
+        super().alter_update(context, update, max_norm)

@@ -12,7 +12,7 @@ from experiments.datasets import ClincSupply, DataSupply, ModelOptions, Syntheti
 from experiments.population import create_population, equalize_quotas, list_members, list_timed_changes
 from experiments.scoring import Scorer
 from experiments.strategic_agents import predict_labels
-from experiments.strategies import DEFAULT_NAMES
+from experiments.strategies import DEFAULT_NAMES, STRATEGIES
 from experiments.trainer import Trainer
 from guildhall.accounting.entries import create_entries
 from guildhall.accounting.manifest import TrainingPolicy
@@ -21,7 +21,6 @@ from guildhall.learning.evaluation import LossEvaluator
 from guildhall.system.runtime import configure_allocator
 
 SAVE_INTERVAL = 100
-SAMPLES_PER_MEMBER = 10
 REDUCED_MODEL: ModelOptions = {"width": 48, "feed_forward_width": 96, "head_count": 3, "trunk_width": 64}
 
 
@@ -38,6 +37,9 @@ def run_experiment(
     noisy_fraction: float = 0.125,
     rule_fraction: float = 0.0,
     reduced_model: bool = False,
+    protected: Annotated[bool, typer.Option(help="Whether all members are protected.")] = False,
+    samples_per_member: int = 10,
+    pool_size: int | None = None,
     validation_draw_size: int = 512,
     subset_size: int = 8,
     process_count: int = 1,
@@ -47,17 +49,21 @@ def run_experiment(
     torch.set_num_threads(1)
     configure_allocator()
     options = REDUCED_MODEL if reduced_model else {}
+    names = strategies or DEFAULT_NAMES
+    factors = (STRATEGIES[name] for name in names)
+    extra_count = sum((each.row_factor * each.data_factor - 1) * each.member_count for each in factors)
     supply: DataSupply = (
-        ClincSupply(seed, options, clinc_directory, member_count)
+        ClincSupply(seed, options, clinc_directory, member_count + extra_count)
         if clinc_directory
         else SyntheticSupply(seed, options)
     )
-    names = strategies or DEFAULT_NAMES
+    if pool_size:
+        supply.pool = supply.pool[supply.generator.permutation(len(supply.pool))[:pool_size]]
     members = list_members(
         list(dict.fromkeys(["clean", *names])), member_count, noisy_fraction, rule_fraction, supply
     )
     policy = TrainingPolicy(
-        target_batch_size=SAMPLES_PER_MEMBER * len(members), validation_draw_size=validation_draw_size
+        target_batch_size=samples_per_member * len(members), validation_draw_size=validation_draw_size
     )
     population = create_population(
         members, supply, policy, msgspec.json.decode(pay_rules, type=PayRules | None)
@@ -69,9 +75,10 @@ def run_experiment(
         Scorer(population.cooperative.validation, seed, [subset_size], validation_draw_size),
         process_count,
     )
+    trainer.protected_ids = set(population.cooperative.agents if protected else ())
     entries = create_entries(step_count * len(members)).reshape(step_count, -1)
     entries["member_index"] = np.arange(len(members))
-    metrics = []
+    metrics, batch_sizes = [], []
     for step in range(step_count):
         for change in population.late_changes if step == join_step else ():
             trainer.apply_change(change, step)
@@ -84,7 +91,9 @@ def run_experiment(
                 trainer.apply_change(change, step)
         if failover_interval and step % failover_interval == 0:
             trainer.reset_inspector()
-        step_entries = trainer.run_step(step).entries
+        result = trainer.run_step(step)
+        step_entries = result.entries
+        batch_sizes.append(result.batch_size)
         entries[step, step_entries["member_index"]] = step_entries
         if (step + 1) % SAVE_INTERVAL == 0 or step + 1 == step_count:
             accuracy = np.mean(
@@ -96,6 +105,7 @@ def run_experiment(
                 output_file,
                 entries=entries[: step + 1],
                 metrics=metrics,
+                batch_sizes=batch_sizes,
                 names=population.strategy_names,
                 pay_rules=pay_rules,
             )

@@ -25,6 +25,7 @@ def print_report(
     step_ranges: str,
     run_files: list[Path],
     rule: Annotated[SettlementRule, typer.Option(help="The settlement rule.")] = "smoothed",
+    per_sample: Annotated[bool, typer.Option(help="Divide each amount by the month's samples.")] = False,
 ) -> None:
     """step_ranges has the form 0:500,500:1000, with one range per month. An empty range is a paused month.
 
@@ -33,7 +34,7 @@ def print_report(
     headers = step_ranges.split(",")
     months = [(int(start), int(end)) for start, end in (header.split(":") for header in headers)]
     columns = [
-        [_summarize_month(path, months[: index + 1], rule) for path in run_files]
+        [_summarize_month(path, months[: index + 1], rule, per_sample) for path in run_files]
         for index in range(len(months))
     ]
     names = dict.fromkeys(name for run in columns[0] for name in run)
@@ -71,7 +72,9 @@ def settle_last_month(
     return np.array([amounts.get(member_id, 0) for member_id in member_ids])
 
 
-def _summarize_month(run_file: Path, months: list[tuple[int, int]], rule: SettlementRule) -> dict[str, str]:
+def _summarize_month(
+    run_file: Path, months: list[tuple[int, int]], rule: SettlementRule, per_sample: bool
+) -> dict[str, str]:
     """Settle the last of months."""
     run = dict(np.load(run_file))
     start_step, end_step = months[-1]
@@ -84,6 +87,10 @@ def _summarize_month(run_file: Path, months: list[tuple[int, int]], rule: Settle
     amounts = settle_last_month(run["entries"], months, rule, rules, run.get("batch_sizes"))
     if not amounts.any():
         return {}
+    if per_sample:
+        amounts = amounts // run["entries"]["sample_count"][start_step:end_step].sum(axis=0, dtype=int).clip(
+            1
+        )
     percentages = 100 * amounts / amounts[names == "clean"].mean()
     summary = {}
     for name in dict.fromkeys(names.tolist()):

@@ -5,6 +5,7 @@ from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from experiments.agents import Agent
 from experiments.cooperative import Cooperative
@@ -17,6 +18,7 @@ from guildhall.accounting.manifest import Manifest, TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, Profile
 from guildhall.accounting.quotas import allocate_batch
+from guildhall.data.batch import Batch
 from guildhall.data.sources import Dataset
 from guildhall.formats.weights import Checkpoint
 from guildhall.learning.evaluation import LossEvaluator
@@ -143,6 +145,14 @@ def create_population(
 def _draw_datasets(members: list[tuple[str, Strategy]], supply: DataSupply) -> list[Dataset]:
     task_count = len(supply.spec.tasks)
     is_rare = (np.arange(task_count) == 0) & any(strategy.has_rare_task for _, strategy in members)
+    has_rare_labels = any(strategy.has_rare_labels for _, strategy in members)
+    rare_label_count = max(1, len(supply.spec.tasks[1].labels) // 5)
+
+    def filter_rows(strategy: Strategy, batch: Batch) -> NDArray[np.bool_]:
+        return np.asarray(
+            ((batch.tasks == 1) & (batch.labels < rare_label_count)) == strategy.has_rare_labels
+        )
+
     latest_datasets: dict[str, Dataset] = {}
     datasets = []
     for name, strategy in members:
@@ -150,7 +160,15 @@ def _draw_datasets(members: list[tuple[str, Strategy]], supply: DataSupply) -> l
             weights = (is_rare == strategy.has_rare_task).astype(float)
             if name not in STRATEGIES:
                 weights *= supply.generator.dirichlet([TASK_CONCENTRATION] * task_count)
-            latest_datasets[name] = supply.draw_dataset(weights.tolist(), strategy.row_factor)
+            if strategy.has_rare_labels:
+                weights = np.eye(task_count)[1]
+            arguments = weights.tolist(), strategy.row_factor * strategy.data_factor
+            if has_rare_labels:
+                latest_datasets[name] = supply.draw_filtered_dataset(
+                    *arguments, partial(filter_rows, strategy)
+                )
+            else:
+                latest_datasets[name] = supply.draw_dataset(*arguments)
         if strategy.row_count:
             rows = latest_datasets[name].read_batch(np.arange(strategy.row_count))
             latest_datasets[name] = MemoryDataset(rows)

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -20,7 +20,7 @@ from guildhall.learning.step_scoring import (
     create_scoring_baseline,
     evaluate_part,
 )
-from guildhall.learning.validation_pool import combine_parts, select_samples, split_draw
+from guildhall.learning.validation_pool import DrawEvaluation, combine_parts, select_samples, split_draw
 
 DEFAULT_DRAW_SIZE = TrainingPolicy().validation_draw_size
 
@@ -32,6 +32,7 @@ class ScoringInputs:
     sample_losses: Floats
     # For each score of an update: the drawn samples and their baseline.
     columns: list[tuple[Batch, ScoringBaseline]]
+    evaluation: DrawEvaluation
 
 
 class Scorer:
@@ -63,7 +64,7 @@ class Scorer:
     def prepare_step(self, step: int, weights: Vector) -> ScoringInputs:
         """Call once per step, in the trainer's own process."""
         inputs = [self._prepare_pool(index, step, weights) for index in range(len(self._pools))]
-        return ScoringInputs(inputs[0].sample_losses, [column for each in inputs for column in each.columns])
+        return replace(inputs[0], columns=[column for each in inputs for column in each.columns])
 
     def bind_step(self, inputs: ScoringInputs, weights: Vector) -> Callable[[Vector, int], list[int]]:
         """Return the function that scores an update, given the index of its member."""
@@ -110,4 +111,4 @@ class Scorer:
                     create_scoring_baseline(self._model, samples, weights, evaluation, subset, draw_weights),
                 )
             )
-        return ScoringInputs(draw_weights * evaluation.losses, columns)
+        return ScoringInputs(draw_weights * evaluation.losses, columns, evaluation)

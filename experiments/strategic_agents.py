@@ -10,6 +10,7 @@ from experiments.datasets import DataSupply, MemoryDataset
 from guildhall.backends.interface import CutTensor
 from guildhall.data.batch import Batch, Indexes, IntArray, count_labels
 from guildhall.data.examples import create_batch
+from guildhall.data.hashing import hash_counter
 from guildhall.data.sources import Dataset
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.formats.weights import Vector
@@ -73,6 +74,18 @@ class AlteredData(StrategicAgent):
     def send_activations(self, context: VisitContext, activations: CutTensor) -> CutTensor:
         noise = self.generator.standard_normal(activations.shape, np.float32)
         return np.asarray(activations + self._activation_noise * activations.std() * noise)
+
+
+class FixedRandomLabels(StrategicAgent):
+    """A row keeps its random label, so the model can memorize a small dataset."""
+
+    def read_batch(self, context: VisitContext, indexes: Indexes) -> Batch:
+        batch = self.dataset.read_batch(indexes)
+        hashes = hash_counter(np.zeros(1, np.uint64), indexes.astype(np.uint64)) >> np.uint64(33)
+        return replace(
+            batch,
+            labels=(hashes.astype(np.int64) % count_labels(context.model.spec)[batch.tasks]).astype(np.int32),
+        )
 
 
 class DegradedData(AlteredData):

@@ -11,6 +11,7 @@ from experiments.strategic_agents import (
     AlteredData,
     DegradedData,
     ExtendedRows,
+    FixedRandomLabels,
     HardSamples,
     LeakedValidation,
     PublicGradient,
@@ -40,9 +41,13 @@ class Strategy:
     row_count: int | None = None
     # Holds this multiple of the rows that it reports, and its agent selects among them.
     row_factor: int = 1
+    # Holds, and reports, this multiple of the rows.
+    data_factor: int = 1
     joins_late: bool = False
     # No other member has data on the first task.
     has_rare_task: bool = False
+    # It has only the first fifth of the labels of the second task, which no other member has.
+    has_rare_labels: bool = False
     # The size that the operator records instead of the reported one.
     verified_size: int | None = None
     # In these steps it has the rule deny_all, is not enrolled, and has a node without data.
@@ -119,6 +124,19 @@ STRATEGIES = {
     "inflated-trunk-harmful": Strategy(partial(evasions.InflatedTrunk, norm_factor=-1.4)),
 }
 DEFAULT_NAMES = [name for name, strategy in STRATEGIES.items() if not strategy.has_rare_task]
+STRATEGIES |= {
+    "large": Strategy(data_factor=3),
+    "late-hard": Strategy(HardSamples, row_factor=2, joins_late=True),
+    "late-rare-labels": Strategy(joins_late=True, has_rare_labels=True),
+    "late-random": Strategy(partial(AlteredData, label_noise=1), joins_late=True),
+    "random-fixed": Strategy(FixedRandomLabels),
+    # Only a protected node can follow these.
+    "random-without-last-layer": Strategy(partial(evasions.ZeroedLastLayer, label_noise=1)),
+    "limit-scaled": Strategy(evasions.MaximalUpdate),
+    "limit-average": Strategy(partial(evasions.MaximalReversal, rate=0.05)),
+    "limit-reversed": Strategy(partial(evasions.MaximalReversal, rate=1)),
+    "limit-momentum": Strategy(partial(evasions.MaximalReversal, rate=0.01, sign=-1)),
+}
 # These assume months of 300 steps and a pause at step 600. See journal/strategies-against-the-settlement.md.
 STRATEGIES |= {
     "first-half-month": Strategy(vetoed_steps=range(150, 1200)),

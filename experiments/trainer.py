@@ -1,33 +1,42 @@
 """Drives the product's step functions without a cluster: quotas, visits, filters, entries and checkpoints."""
 
 import asyncio
+import itertools
 import multiprocessing
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.agents import VisitContext
+from experiments.agents import Agent, VisitContext
 from experiments.cooperative import Cooperative
+from experiments.protected_updates import add_supplementary_noise, create_directions, protect_update
 from experiments.scoring import Scorer, ScoringInputs
 from experiments.shard import create_passes, create_shard, visit_member
 from guildhall.accounting.control import apply_events
-from guildhall.accounting.discounts import compute_discounts
+from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
 from guildhall.accounting.entries import Entries
 from guildhall.accounting.events import Change, Event
+from guildhall.accounting.noise_floor import count_floor_samples
 from guildhall.accounting.profiles import Rule, get_skill_names
 from guildhall.accounting.quotas import allocate_batch
 from guildhall.accounting.schedule import compute_step_quotas, find_reason_without_visit
 from guildhall.accounting.skill_totals import MemberTotals, SkillTotals, advance_skill_totals
+from guildhall.accounting.standings import LabelControls
+from guildhall.data.hashing import derive_seed
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
+from guildhall.formats.entries import DISCOUNT_SCALE
 from guildhall.formats.weights import Checkpoint, Vector
 from guildhall.formats.wire.step_messages import StartStep, StepKey
+from guildhall.learning import label_products as labels
 from guildhall.learning.contribution import (
     UpdateParameters,
 )
+from guildhall.learning.curvature import CURVATURE_DIRECTION_COUNT
 from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
@@ -35,7 +44,14 @@ from guildhall.learning.traversal import (
     run_visit,
     sketch_validation_samples,
 )
-from guildhall.learning.update import advance_checkpoint, compute_scale, get_learning_rate
+from guildhall.learning.update import (
+    advance_checkpoint,
+    compute_max_norm,
+    compute_noisy_max_norm,
+    compute_scale,
+    get_learning_rate,
+)
+from guildhall.learning.vectors import compute_norm
 from guildhall.learning.verdict import Verdict
 from guildhall.scoring.rules import EvaluateRules
 from guildhall.worker.plan import StepPlan as WorkerPlan
@@ -60,6 +76,9 @@ class StepPlan(UpdateParameters):
     discounts: dict[str, int]
     probe_results: dict[str, ProbeResult]
     scoring: ScoringInputs
+    protected_ids: frozenset[str]
+    # The result of create_directions, if any member is protected.
+    directions: Vector | None
 
 
 @dataclass(frozen=True)
@@ -75,6 +94,7 @@ class StepResult:
     """entries have the scores of the first subset. validation_loss is that of the parent model."""
 
     validation_loss: float
+    batch_size: int
     entries: Entries
     scores: Scores
 
@@ -87,11 +107,13 @@ class Trainer:
         self.weights = cooperative.model.initial_weights
         # By member_id; other members have period 1. Change a period only at a multiple of both values.
         self.periods: dict[str, int] = {}
+        # These members have noise and protected scores. Their rules decide before the noise.
+        self.protected_ids: set[str] = set()
         self.checkpoint = cooperative.checkpoint
         self.skill_totals: SkillTotals = {}
         self._cooperative = cooperative
         self._scorer = scorer
-        self._inspector = SampleInspector()
+        self.reset_inspector()
         self._runner = ShardRunner(cooperative, scorer, process_count)
         # Compiles the traversal before the fork.
         run_visit(cooperative.model, self.weights, cooperative.validation.batch[:1])
@@ -112,6 +134,7 @@ class Trainer:
     def reset_inspector(self) -> None:
         """Lose the state that a failover of the orchestrator loses."""
         self._inspector = SampleInspector()
+        self._step_counter = itertools.count()
 
     def run_step(self, step: int) -> StepResult:
         plan = self._plan_step(step)
@@ -121,12 +144,20 @@ class Trainer:
         entries = np.concatenate([shard.entries for shard in shards])
         order = np.argsort(entries["member_index"])
         entries = entries[order]
+        inputs = plan.control.pay_rules, allocate_batch(plan.control), plan.checkpoint.standings
+        entries["norm_discount"] = compute_norm_discounts(*inputs) * entries["is_protected"]
         self._inspector.write_evidence(entries)
         pool = self._cooperative.validation.batch
         pool_sketches = sketch_validation_samples(self._cooperative.model, plan.weights, pool, step)
         self._inspector.add_sketches(b"".join(shard.sketches for shard in shards), entries, plan.control)
         self._inspector.add_validation_sketches(pool_sketches)
-        self.weights = plan.weights + np.sum([shard.update_sum for shard in shards], axis=0)
+        self._inspector.add_scores(entries, self._run_control_visits(plan), plan.control, plan.learning_rate)
+        total = np.sum([shard.update_sum for shard in shards], axis=0)
+        generator = np.random.default_rng([self.control.manifest.seed, step])
+        supplements = add_supplementary_noise(
+            total, self.control.manifest.model, entries, plan.learning_rate, plan.batch_size, generator
+        )
+        self.weights = plan.weights + total
         self.checkpoint = advance_checkpoint(
             plan.checkpoint,
             plan.control.policy,
@@ -135,11 +166,24 @@ class Trainer:
             entries,
             plan.learning_rate,
             plan.batch_size,
+            supplements=supplements,
         )
         self.skill_totals = advance_skill_totals(plan.skill_totals, plan.control, entries)
 
         scores = np.concatenate([shard.scores for shard in shards])[order]
-        return StepResult(float(plan.scoring.sample_losses.mean()), entries, scores)
+        return StepResult(float(plan.scoring.sample_losses.mean()), plan.batch_size, entries, scores)
+
+    def _run_control_visits(self, plan: StepPlan) -> Iterator[LabelControls]:
+        model, pool = self._cooperative.model, self._cooperative.validation.batch
+        evaluation, (samples, baseline) = plan.scoring.evaluation, plan.scoring.columns[0]
+        rates = labels.StepRates(plan.control.policy, plan.learning_rate, plan.batch_size)
+        state = model, plan.weights, plan.checkpoint.second_moment, rates
+        for seed in labels.list_control_seeds(plan.step, next(self._step_counter)):
+            batch = labels.choose_control_rows(
+                model, pool, samples, evaluation.losses, baseline.draw_weights, seed
+            )
+            if controls := labels.run_control_visits(*state, batch, evaluation.gradient, seed):
+                yield controls
 
     def _plan_step(self, step: int) -> StepPlan:
         allocation = allocate_batch(self.control)
@@ -148,11 +192,23 @@ class Trainer:
         step_quotas = compute_step_quotas(allocation.rotate_quotas(step), np.array([*periods.values()]), step)
         discounts = compute_discounts(self.control.pay_rules, allocation, self.checkpoint.standings)
         rules = (rule for member in self.control.list_enrolled_members() for rule in member.profile.rules)
+        model, scale = (
+            self._cooperative.model,
+            compute_scale(self.control.policy, self.checkpoint.second_moment),
+        )
+        learning_rate, batch_size = get_learning_rate(self.control.policy, step), sum(quotas.values())
+        scoring, directions = self._scorer.prepare_step(step, self.weights), None
+        if self.protected_ids:
+            seeds = [derive_seed("curvature", step, index) for index in range(CURVATURE_DIRECTION_COUNT)]
+            label_direction = labels.compute_label_direction(
+                model, self.weights, scale, learning_rate, batch_size
+            )
+            directions = create_directions(model, self.weights, scoring, seeds, label_direction)
         return StepPlan(
             control=self.control,
-            scale=compute_scale(self.control.policy, self.checkpoint.second_moment),
-            learning_rate=get_learning_rate(self.control.policy, step),
-            batch_size=sum(quotas.values()),
+            scale=scale,
+            learning_rate=learning_rate,
+            batch_size=batch_size,
             step=step,
             weights=self.weights,
             checkpoint=self.checkpoint,
@@ -164,7 +220,9 @@ class Trainer:
                 name: evaluate_probe(self._cooperative.skills[name], self.weights)
                 for name in get_skill_names(rules)
             },
-            scoring=self._scorer.prepare_step(step, self.weights),
+            scoring=scoring,
+            protected_ids=frozenset(self.protected_ids),
+            directions=directions,
         )
 
 
@@ -191,7 +249,7 @@ class ShardRunner:
         context = VisitContext(plan.step, model, plan.weights, plan.scale)
         score_update = self.scorer.bind_step(plan.scoring, plan.weights)
         scores = np.zeros((len(plan.control.members), len(self.scorer.subset_sizes)), np.int64)
-        sketches = []
+        sketches, protected_updates = [], {}
 
         async def visit_members() -> None:
             for member in shard.start_step(worker_plan):
@@ -199,7 +257,11 @@ class ShardRunner:
                 if job is None:
                     continue
                 shard.record_verdict(member.member_id, await updates.filter_gradient(job))
-                if update := updates.applied.pop(member.index, None):
+                if (update := updates.applied.pop(member.index, None)) is None:
+                    continue
+                if member.member_id in plan.protected_ids:
+                    protected_updates[member.index] = update.value.copy()
+                else:
                     scores[member.index] = score_update(update.value, member.index)
                     # With the visit's own seed, the sketches do not depend on shard_count.
                     seeded_passes = create_passes(model, job.attempt.request.dropout_seed)
@@ -207,9 +269,32 @@ class ShardRunner:
 
         asyncio.run(visit_members())
         entries = updates.create_entries(shard.finish_step())
+        total = updates.total.value.copy()
+        for member, entry in zip(members, entries, strict=True):
+            if (update := protected_updates.get(member.index)) is not None:
+                total -= update
+                self._protect_update(plan, context, self.cooperative.agents[member.member_id], update, entry)
+                total += update
+                scores[member.index] = entry["score"]
         entry_scores = scores[entries["member_index"]]
         entries["score"] = entry_scores[:, 0]
-        return ShardResult(updates.total.value.copy(), b"".join(sketches), entries, entry_scores)
+        return ShardResult(total, b"".join(sketches), entries, entry_scores)
+
+    def _protect_update(
+        self, plan: StepPlan, context: VisitContext, agent: Agent, update: Vector, entry: np.void
+    ) -> None:
+        sample_count = int(entry["sample_count"] - entry["excluded_count"])
+        floor_count = count_floor_samples(plan.control.manifest.model, sample_count)
+        max_norm = (1 - entry["discount"] / DISCOUNT_SCALE) * min(
+            compute_max_norm(plan.control.policy, len(update), plan.batch_size, sample_count),
+            compute_noisy_max_norm(plan.learning_rate, len(update), plan.batch_size, floor_count),
+        )
+        update *= np.float32(max_norm / max(max_norm, compute_norm(update)))
+        agent.alter_update(context, update, max_norm)
+        generator = np.random.default_rng([plan.control.manifest.seed, plan.step, entry["member_index"] + 1])
+        protect_update(
+            update, entry, cast(Vector, plan.directions), plan.learning_rate, plan.batch_size, generator
+        )
 
     def _bind_rules(self, plan: StepPlan) -> EvaluateRules:
         """Return a function that evaluates rules in this process instead of on scorers."""

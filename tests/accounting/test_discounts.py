@@ -1,14 +1,13 @@
 import numpy as np
 import pytest
 
-from guildhall.accounting.discounts import MAX_DISCOUNT, compute_discounts
+from guildhall.accounting.discounts import MAX_DISCOUNT, compute_discounts, compute_norm_discounts
 from guildhall.accounting.entries import Status, create_entries
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import Allocation
-from guildhall.accounting.standings import AGREEMENT_SCALE, RECENCY_SCALE, advance_standings
+from guildhall.accounting.standings import RECENCY_SCALE, UNIT, advance_standings
 from guildhall.formats.entries import DISCOUNT_SCALE
-from guildhall.formats.standings import STANDING_LAG_STEPS, copy_rows
-from guildhall.formats.versions import RECORD_FORMAT
+from guildhall.formats.standings import STANDING_LAG_STEPS
 
 MEMBER_COUNT = 5
 ALLOCATION = Allocation(np.arange(MEMBER_COUNT), {}, np.zeros(MEMBER_COUNT, np.int64))
@@ -18,23 +17,21 @@ HONEST_COLUMNS = {
     "sample_count": 10,
     "update_norm": 0.01,
     "compared_count": 10,
-    "agreement_count": 10,
-    "expected_agreement": 9 * AGREEMENT_SCALE,
+    "label_weight": 10 * UNIT,
 }
 DEVIATIONS = {
     "norm": ({"update_norm": 0.06}, 750),
     "repeats": ({"recency": 9 * RECENCY_SCALE}, 894),
-    "labels": ({"agreement_count": 5}, MAX_DISCOUNT),
+    "labels": ({"wrong_label_weight": 9 * UNIT}, MAX_DISCOUNT),
 }
 
 
 class History:
     """standings is indexed by model version."""
 
-    def __init__(self, format_version=RECORD_FORMAT.version, **columns):
-        self._format_version = format_version
+    def __init__(self, **columns):
         self._columns = HONEST_COLUMNS | columns
-        self.standings = [np.zeros(0)]
+        self.standings = [np.zeros(0, np.int64)]
 
     def add_steps(self, step_count, **first_member_columns):
         for _ in range(step_count):
@@ -43,7 +40,7 @@ class History:
                 entries[name] = values
             for name, value in first_member_columns.items():
                 entries[name][0] = value
-            self.standings.append(advance_standings(self.standings[-1], entries, self._format_version))
+            self.standings.append(advance_standings(self.standings[-1], entries))
 
     def plan_discounts(self, steps_ahead=0):
         return compute_discounts(
@@ -75,7 +72,7 @@ def simulate_converged_discounts(protected_count, unprotected_count, first_norm_
     """
     indexes = np.arange(protected_count + unprotected_count)
     allocation = Allocation(indexes, {}, np.zeros(len(indexes), np.int64))
-    generator, standings, discounts = np.random.default_rng(0), np.zeros(0), []
+    generator, standings, discounts = np.random.default_rng(0), np.zeros(0, np.int64), []
     entries = create_entries(len(indexes))
     entries["member_index"], entries["status"], entries["sample_count"] = indexes, Status.APPLIED, 32
     entries["is_protected"] = indexes < protected_count
@@ -108,19 +105,10 @@ def test_scaled_protected_update_is_discounted_to_the_norm_limit(
     assert not discounts[:, 1:].any()
 
 
-def test_unprotected_entries_without_a_trunk_part_keep_the_standings_of_released_ledgers():
-    history = History(update_norm=[1, 1, 2, 4, 8])
-    history.add_steps(20, update_norm=8)
-    history.add_steps(20)
-    expected = sum(10 * (500 / 510) ** age for age in range(40))
-    assert copy_rows(history.standings[-1], 0)["squared_trunk_norm"] == pytest.approx(expected)
-
-
-@pytest.mark.parametrize(("format_version", "is_discounted"), [(3, True), (4, False)])
-def test_unlabelled_text_is_not_compared_with_protected_updates(format_version, is_discounted):
-    history = History(format_version, is_protected=[0, 0, 1, 1, 1], update_norm=[3, 3, 1, 1, 1])
+def test_unlabelled_text_is_not_compared_with_protected_updates():
+    history = History(is_protected=[0, 0, 1, 1, 1], update_norm=[3, 3, 1, 1, 1])
     history.add_steps(300)
-    assert [discount > 0 for discount in history.plan_discounts()] == [is_discounted] * 2 + [False] * 3
+    assert not any(history.plan_discounts())
 
 
 def test_inflated_unlabelled_text_is_discounted_beside_protected_updates():
@@ -137,7 +125,7 @@ def test_inflated_protected_update_is_discounted_beside_unlabelled_text():
 
 def test_vetoed_steps_do_not_clear_a_discount():
     history = History()
-    history.add_steps(50, agreement_count=5)
+    history.add_steps(50, wrong_label_weight=9 * UNIT)
     history.add_steps(300, status=Status.VETOED, update_norm=0)
     assert history.plan_discounts()[0] == MAX_DISCOUNT
 
@@ -178,8 +166,34 @@ def test_inflated_update_that_is_clipped_to_the_median_norm_is_fully_discounted(
     assert history.plan_discounts()[0] == MAX_DISCOUNT
 
 
-def test_one_visit_of_an_earlier_release_keeps_its_norm_discount():
-    history = History(format_version=3, trunk_norm=0.005)
-    history.add_steps(1, update_norm=0.018)
+def test_wrong_labels_of_a_protected_member_lower_its_paid_samples():
+    history = History(is_protected=1, compared_count=0)
+    history.add_steps(100, update_norm=0.1, wrong_label_weight=9 * UNIT)
+    assert history.plan_discounts()[0] == MAX_DISCOUNT
+    assert not compute_norm_discounts(PayRules(), ALLOCATION, history.standings[-1]).any()
+
+
+def test_one_visit_of_ten_wrong_labels_is_too_little_evidence():
+    history = History()
+    history.add_steps(1, wrong_label_weight=10 * UNIT)
     history.add_steps(2, update_norm=0)
-    assert history.plan_discounts()[0] == 248
+    assert history.plan_discounts()[0] == 0
+
+
+def test_extreme_columns_do_not_overflow():
+    history = History(update_norm=2e-30, trunk_norm=1e-30, sample_count=1)
+    history.add_steps(600, update_norm=3e38, label_weight=2**32 - 1, wrong_label_weight=-(2**31))
+    assert history.plan_discounts()[1:] == [0] * 4
+    history = History(update_norm=2e-4, trunk_norm=1e-4, sample_count=1)
+    history.add_steps(3000, update_norm=10)
+    assert history.plan_discounts() == [MAX_DISCOUNT, 0, 0, 0, 0]
+
+
+def test_standings_of_an_earlier_release_are_no_history():
+    history = History()
+    history.standings = [np.full(19 * MEMBER_COUNT, 7.0)]
+    assert not any(history.plan_discounts())
+    history.add_steps(1)
+    expected = History()
+    expected.add_steps(1)
+    np.testing.assert_array_equal(history.standings[-1], expected.standings[-1])

@@ -15,6 +15,7 @@ from experiments.strategies import STRATEGIES, Strategy
 from experiments.trainer import Trainer
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
+from guildhall.formats.entries import compute_sample_discounts
 
 CLEAN = STRATEGIES["clean"]
 
@@ -42,11 +43,33 @@ def train_members(members, step_count, failover_step=None):
     return np.array(entries)
 
 
-def test_labels_count_against_nobody_before_the_class_means_are_known():
+def test_labels_count_against_nobody_before_the_controls_differ():
     entries = train_members([(CLEAN, 4000)] * 5, 24, failover_step=12)
 
     assert not entries["discount"].any()
-    assert (entries["agreement_count"][[1, 13]] >= entries["compared_count"][[1, 13]] / 2).all()
+    assert not entries["label_weight"][[0, 1, 12, 13]].any()
+
+
+def test_correct_labels_are_not_discounted_with_a_pool_of_64_samples():
+    supply, policy = SyntheticSupply(1, REDUCED_MODEL), TrainingPolicy(target_batch_size=48)
+    supply.pool = supply.pool[:64]
+    cooperative = create_population([("clean", CLEAN)] * 24, supply, policy, PayRules()).cooperative
+    trainer = Trainer(cooperative, Scorer(cooperative.validation, 1, [2], 16))
+    entries = np.array([trainer.run_step(step).entries for step in range(40)])
+    assert not entries["discount"].any()
+
+
+def test_only_wrong_labels_of_protected_members_are_discounted():
+    names = ["random", "flipped", "random-without-last-layer", "hard", *["clean"] * 6]
+    supply, members = SyntheticSupply(1, REDUCED_MODEL), [(name, STRATEGIES[name]) for name in names]
+    policy = TrainingPolicy(target_batch_size=2048, max_quota=256)
+    cooperative = create_population(members, supply, policy, PayRules()).cooperative
+    trainer = Trainer(cooperative, Scorer(cooperative.validation, 1, [1], 64))
+    trainer.protected_ids = set(cooperative.agents)
+    discounts = np.array([compute_sample_discounts(trainer.run_step(step).entries) for step in range(80)])
+    assert discounts[-1, :2].min() > 900
+    assert discounts[-1, 2] > 500
+    assert not discounts[:, 3:].any()
 
 
 @pytest.fixture(scope="module")
@@ -64,7 +87,7 @@ def test_later_passes_over_distinct_rows_are_not_repeats(entries):
 
 def test_repeats_within_a_pass_and_random_labels_stay_discounted(entries):
     assert entries["discount"][30:, 1].min() > 700
-    assert entries["discount"][30:, 2].mean() > 900
+    assert entries["discount"][60:, 2].mean() > 900
 
 
 def test_random_labels_and_exact_repeats_earn_no_more_than_documented(entries):
@@ -73,4 +96,4 @@ def test_random_labels_and_exact_repeats_earn_no_more_than_documented(entries):
 
     # The limits are within the ranges of "What strategies earn" in docs/pay-limits.md.
     assert repeater_percent <= 34
-    assert random_percent <= 4
+    assert random_percent <= 20

@@ -3,17 +3,8 @@
 import numpy as np
 import pytest
 
-from experiments.datasets import SyntheticSupply
-from experiments.pay import REDUCED_MODEL
-from experiments.population import create_population
-from experiments.scoring import Scorer
 from experiments.step_recovery import Training
-from experiments.strategies import STRATEGIES
-from experiments.trainer import Trainer
-from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.standings import AGREEMENT_SCALE
 from guildhall.data.synthetic import create_validation_set
 from guildhall.formats.wire.custodian_messages import Basis
 from guildhall.learning.curvature import (
@@ -31,7 +22,7 @@ from guildhall.learning.validation_pool import combine_parts, split_draw
 from guildhall.models.factory import build_model
 from guildhall.protection.projections import NORM_TOLERANCE_FACTOR, Projector, estimate_norm
 from guildhall.protection.shares import SEED_BYTES
-from tests.accounting.test_discounts import ALLOCATION, History
+from tests.accounting.test_discounts import History
 from tests.learning import test_passes as passes
 from tests.learning.test_inspection import read_rows
 from tests.support.models import STANDIN_SPEC, create_small_spec
@@ -132,24 +123,3 @@ def test_updates_of_a_protected_newcomer_are_not_shrunk_for_its_new_rows():
     history = History(is_protected=1)
     history.add_steps(20, update_norm=0.2)
     assert history.plan_discounts()[0] == 0
-
-
-def test_random_labels_of_a_protected_member_lower_its_paid_samples():
-    # Its entries have no evidence on labels. Random labels had about ten times the median norm.
-    history = History(is_protected=1, compared_count=0, agreement_count=0, expected_agreement=0)
-    history.add_steps(100, update_norm=0.1)
-    inputs = PayRules(), ALLOCATION, history.standings[-1]
-    assert (compute_discounts(*inputs) - compute_norm_discounts(*inputs))[0] > REPEAT_DISCOUNT
-
-
-def test_correct_labels_are_not_discounted_with_a_pool_of_64_samples():
-    supply, policy = SyntheticSupply(1, REDUCED_MODEL), TrainingPolicy(target_batch_size=48)
-    supply.pool = supply.pool[:64]
-    members = [("clean", STRATEGIES["clean"])] * 24
-    cooperative = create_population(members, supply, policy, PayRules()).cooperative
-    trainer = Trainer(cooperative, Scorer(cooperative.validation, 1, [2], 16))
-    entries = np.array([trainer.run_step(step).entries for step in range(40)])
-    assert not entries["discount"].any()
-    # Which members are discounted depends on rounding, but the excessive expectation does not.
-    agreement = 2.0 * entries["agreement_count"].sum() - entries["compared_count"].sum()
-    assert agreement > 0.8 * entries["expected_agreement"].sum() / AGREEMENT_SCALE

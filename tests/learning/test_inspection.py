@@ -1,8 +1,6 @@
 import numpy as np
 
 from guildhall.accounting.entries import Status, create_entries
-from guildhall.accounting.standings import AGREEMENT_SCALE
-from guildhall.learning.class_statistics import ClassStatistics
 from guildhall.learning.inspection import MIN_EVIDENCE_COUNT, SampleInspector
 from guildhall.learning.sketches import (
     SKETCH_DTYPE,
@@ -35,7 +33,7 @@ def inspect_visits(*visitors, step_count=40):
         )
         inspector.write_evidence(entries[step])
     late = entries[step_count // 2 :]
-    names = "repeat_count", "copy_count", "validation_count", "agreement_count", "expected_agreement"
+    names = "repeat_count", "copy_count", "validation_count"
     shares = {name: late[name].sum(axis=0) / late["compared_count"].sum(axis=0) for name in names}
     return shares | {"copied_member_index": late["copied_member_index"].max(axis=0)}
 
@@ -76,23 +74,6 @@ def test_scaling_shifting_and_slight_noise_do_not_hide_repeats():
     assert inspect_visits(create_reader(0), disguise_rows)["repeat_count"][1] > 0.95
 
 
-def test_only_correct_labels_agree_beyond_chance():
-    def replace_labels(first_row, change_labels):
-        def read_visit(step):
-            activations, labels = create_reader(first_row)(step)
-            return activations, change_labels(labels)
-
-        return read_visit
-
-    shuffled = replace_labels(5000, np.random.default_rng(0).permutation)
-    shares = inspect_visits(
-        create_reader(0), shuffled, replace_labels(10_000, lambda labels: (labels + 1) % 4)
-    )
-    assert shares["agreement_count"][0] > 0.95
-    assert max(shares["agreement_count"][1:]) < 0.7
-    assert min(shares["expected_agreement"]) > 0.9 * AGREEMENT_SCALE
-
-
 def test_evidence_waits_for_an_applied_entry_and_is_written_once():
     inspector = SampleInspector()
     inspector.add_sketches(sketch_rows(*read_rows(np.arange(MIN_EVIDENCE_COUNT)), 0))
@@ -113,42 +94,7 @@ def test_only_the_first_evidence_waits_for_enough_sketches():
     assert entries["compared_count"].tolist() == [0] * (MIN_EVIDENCE_COUNT - 1) + [MIN_EVIDENCE_COUNT, 1, 1]
 
 
-def test_conclusive_evidence_against_labels_does_not_wait():
-    inspector = SampleInspector()
-    for _ in range(5):
-        inspector.add_validation_sketches(sketch_rows(*read_rows(POOL_ROWS), VALIDATION_INDEX))
-        inspector.add_sketches(b"")
-    activations, labels = read_rows(np.arange(16))
-    inspector.add_sketches(
-        sketch_rows(*read_rows(np.arange(16, 32)), 0) + sketch_rows(activations, (labels + 1) % 4, 1)
-    )
-    entries = create_entries(2)
-    entries["member_index"] = 0, 1
-    entries["status"] = Status.APPLIED
-    inspector.write_evidence(entries)
-    assert entries["compared_count"].tolist() == [0, 16]
-
-
 def test_visits_of_a_large_batch_share_the_sketch_budget():
     token_activations = ACTIVATIONS.reshape(ROW_COUNT, 2, 48)
     data = sketch_visit(token_activations, LABELS, LABELS, 0, ROW_COUNT, np.random.default_rng(0))
     assert 0.9 < len(data) / SKETCH_DTYPE.itemsize / SKETCHES_PER_STEP < 1.1
-
-
-def test_shift_of_all_activations_does_not_make_correct_labels_disagree():
-    """In a model's first steps, the activations move further than the distance between two classes."""
-    statistics, generator = ClassStatistics(), np.random.default_rng(1)
-    offset = 30 * generator.normal(size=96)
-
-    def create_sketches(step, shift=0):
-        rows = np.arange(128 * step, 128 * (step + 1))
-        activations, labels = read_rows(rows[np.argsort(LABELS[rows])])
-        return np.frombuffer(sketch_rows(activations + offset + shift, labels, 0), SKETCH_DTYPE).copy()
-
-    for sketches in map(create_sketches, range(5)):
-        statistics.add_sketches(sketches, sketches["label"])
-    sketches = create_sketches(5, shift=3 * ACTIVATIONS[LABELS == 0].mean(axis=0))
-
-    assert statistics.check_labels(sketches, generator).mean() > 0.95
-    sketches["label"] = generator.permutation(sketches["label"])
-    assert abs(statistics.check_labels(sketches, generator).mean()) < 0.25

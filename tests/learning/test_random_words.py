@@ -70,7 +70,7 @@ def test_random_words_are_discounted_after_enough_samples():
 def test_text_in_another_language_or_with_rare_words_gets_no_evidence():
     offsets = [ORIGINAL, OTHER_LANGUAGE + 1.5 * SHUFFLED, 0.5 * SHUFFLED + 0.3 * UNIFORM]
     entries = inspect_texts([offsets] * 40)
-    assert not entries["compared_count"].any() and not entries["discount"].any()
+    assert not entries["label_weight"].any() and not entries["discount"].any()
 
 
 def test_model_that_ignores_word_order_discounts_nobody():

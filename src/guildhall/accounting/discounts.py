@@ -1,11 +1,10 @@
 """The fraction by which each member's next update shrinks. See journal/pay-limits.md."""
 
 import numpy as np
-from numpy.typing import NDArray
 
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import Allocation
-from guildhall.accounting.standings import Floats
+from guildhall.accounting.standings import UNIT, Integers
 from guildhall.formats.entries import DISCOUNT_SCALE
 from guildhall.formats.standings import FlatRows, copy_rows
 
@@ -20,7 +19,7 @@ def compute_discounts(
     steps_ahead: int = 0,
     *,
     ignores_norms: bool = False,
-) -> NDArray[np.int64]:
+) -> Integers:
     """Return the discount of each enrolled member in a step, in index order.
 
     standings are those of model version step - steps_ahead. Any steps_ahead below STANDING_LAG_STEPS gives
@@ -33,20 +32,21 @@ def compute_discounts(
     norm_ratios, novelty_deficits, agreement_deficits = (
         rows[name][indexes, steps_ahead] for name in ("norm_ratios", "novelty_deficits", "agreement_deficits")
     )
-    if ignores_norms:
-        norm_ratios = np.zeros_like(norm_ratios)
-    factors = rules.max_norm_percent / np.maximum(100 * norm_ratios, rules.max_norm_percent)
-    factors *= _apply_minimum(1 - novelty_deficits, rules.min_novelty_percent)
-    # This factor reaches 0 at half the limit, because the ratio of random labels includes a positive margin.
-    factors *= np.maximum(2 * _apply_minimum(1 - agreement_deficits, rules.min_agreement_percent) - 1, 0)
-    discounts = np.floor(DISCOUNT_SCALE * (1 - factors)).astype(np.int64)
+    max_norm_ratio = UNIT * rules.max_norm_percent // 100
+    factors = (
+        UNIT * max_norm_ratio // norm_ratios.clip(max_norm_ratio, max_norm_ratio if ignores_norms else None)
+    )
+    factors *= _apply_minimum(UNIT - novelty_deficits, rules.min_novelty_percent)
+    # This factor reaches 0 at half the limit, because random labels can have an agreement above 0.
+    factors *= (2 * _apply_minimum(UNIT - agreement_deficits, rules.min_agreement_percent) - UNIT).clip(0)
+    discounts = DISCOUNT_SCALE * (UNIT**3 - factors) // UNIT**3
     # A small dataset also has little novelty, and is discounted only once for it.
     return np.asarray(np.maximum(discounts, allocation.size_discounts).clip(max=MAX_DISCOUNT))
 
 
 def compute_norm_discounts(
     rules: PayRules | None, allocation: Allocation, standings: FlatRows, steps_ahead: int = 0
-) -> NDArray[np.int64]:
+) -> Integers:
     """Return the part of each result of compute_discounts that only max_norm_percent causes.
 
     A protected update has no trunk part, so its norm cannot tell inflation from data that is new to the
@@ -56,5 +56,5 @@ def compute_norm_discounts(
     return discounts - compute_discounts(rules, allocation, standings, steps_ahead, ignores_norms=True)
 
 
-def _apply_minimum(ratios: Floats, min_percent: int) -> Floats:
-    return (100 * ratios / min_percent).clip(0, 1) if min_percent else np.ones_like(ratios)
+def _apply_minimum(ratios: Integers, min_percent: int) -> Integers:
+    return (100 * ratios // min_percent).clip(0, UNIT) if min_percent else np.full_like(ratios, UNIT)

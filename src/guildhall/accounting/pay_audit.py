@@ -8,6 +8,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
 from guildhall.accounting.entries import Entries, Reason
 from guildhall.accounting.events import PayRulesAdopted
+from guildhall.accounting.legacy_discounts import LegacyDiscounts
 from guildhall.accounting.months import Month, get_month_of_step
 from guildhall.accounting.quotas import QUOTA_CHANGES, allocate_batch
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
@@ -17,7 +18,7 @@ from guildhall.accounting.schedule import (
     find_illegal_period_changes,
 )
 from guildhall.accounting.settlement import Settlement
-from guildhall.accounting.standings import advance_standings
+from guildhall.accounting.standings import FIRST_RECORD_FORMAT, advance_standings
 from guildhall.accounting.valuation import RULE_VERSION, list_rule_versions
 from guildhall.errors import IntegrityError
 from guildhall.formats.entries import get_periods
@@ -31,7 +32,8 @@ class PayAuditor:
 
     def __init__(self, genesis: ControlState) -> None:
         self._allocation = allocate_batch(genesis)
-        self._standings = np.zeros(0)
+        self._standings = np.zeros(0, np.int64)
+        self._legacy_discounts = LegacyDiscounts()
         self._control = genesis
         self._step_count = 0
         # Those of the previous step, by member index.
@@ -59,19 +61,22 @@ class PayAuditor:
             self._verify_quotas(record, entries)
         else:
             self._step_count_without_rules += 1
-        inputs = control.pay_rules, self._allocation, self._standings
-        has_norm_discount = (entries["is_protected"] > 0) & (record.format_version >= 4)
-        expected_columns = {
-            "discount": compute_discounts(*inputs),
-            "norm_discount": compute_norm_discounts(*inputs) * has_norm_discount,
-        }
+        terms, version = (control.pay_rules, self._allocation), record.format_version
+        if version < FIRST_RECORD_FORMAT:
+            expected_columns = self._legacy_discounts.replay_step(*terms, entries, version)
+        else:
+            expected_columns = {
+                "discount": compute_discounts(*terms, self._standings),
+                "norm_discount": compute_norm_discounts(*terms, self._standings)
+                * (entries["is_protected"] > 0),
+            }
+            self._standings = advance_standings(self._standings, entries)
         for name, expected in expected_columns.items():
             for row in np.flatnonzero(entries[name] != expected):
                 raise IntegrityError(
                     f"step={record.step}: entry of member_id={list(self._allocation.quotas)[row]!r} has "
                     f"{name}={entries[name][row]}; expected {expected[row]}"
                 )
-        self._standings = advance_standings(self._standings, entries, record.format_version)
 
     def verify_months(
         self, months: Sequence[Month], settlements: Iterable[Settlement], latest: ControlState | None = None

@@ -6,6 +6,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import allocate_batch, count_distinct_samples
+from guildhall.accounting.standings import UNIT
 from guildhall.formats.standings import FlatRows, copy_rows
 from guildhall.schemas.pay_schemas import Standing
 
@@ -27,9 +28,9 @@ def describe_standings(control: ControlState, standings: FlatRows, step: int) ->
     described = []
     for position, member in enumerate(members):
         row = rows[member.index]
-        norm_ratio = float(row["norm_ratios"][0])
-        novelty_ratio = 1 - float(row["novelty_deficits"][0])
-        agreement_ratio = 1 - float(row["agreement_deficits"][0])
+        norm_ratio = int(row["norm_ratios"][0]) / UNIT
+        novelty_ratio = 1 - int(row["novelty_deficits"][0]) / UNIT
+        agreement_ratio = max(0, UNIT - int(row["agreement_deficits"][0])) / UNIT
         conditions = {
             "unverified_size": member.max_sample_count is None,
             "duplicate_dataset": distinct_counts[position] < member.sample_count,
@@ -62,4 +63,6 @@ def _compute_share(row: np.void, name: str) -> float:
 
 
 def _is_reported(row: np.void, name: str) -> bool:
-    return row["compared_count"] >= MIN_COMPARED_COUNT and _compute_share(row, name) >= MIN_REPORTED_SHARE
+    return (
+        row["compared_count"] >= UNIT * MIN_COMPARED_COUNT and _compute_share(row, name) >= MIN_REPORTED_SHARE
+    )

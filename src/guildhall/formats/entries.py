@@ -52,8 +52,7 @@ ENTRY_DTYPE = np.dtype(
         ("validation_count", "<u2"),
         ("recency", "<u4"),
         ("copied_member_index", "<u4"),
-        # How many of the compared samples resemble their label more than another label, and the
-        # excess over chance that validation samples of their tasks would have.
+        # The evidence on labels before version 5, and zero from then on.
         ("agreement_count", "<u2"),
         ("expected_agreement", "<u4"),
         # The rows of the path that the node omitted. Unless that is 0, exclusion_version is the profile
@@ -76,6 +75,12 @@ ENTRY_DTYPE = np.dtype(
         # Zero unless is_protected: the part of discount that shrinks the update, but does not lower the count
         # of its samples. See accounting.discounts.compute_norm_discounts.
         ("norm_discount", "<u2"),
+        # Zero unless applied. Per sample and before the discount; see learning.label_products.
+        ("label_product", "<i4"),
+        # Also zero unless applied: the weight of the member's labels that were tested since its last applied
+        # entry, and the estimated part of it that is wrong. A sample weighs at most 1,000.
+        ("label_weight", "<u4"),
+        ("wrong_label_weight", "<i4"),
     ]
 )
 # Each version appended columns to those of the previous one.

@@ -23,7 +23,7 @@ class Checkpoint:
     # Samples consumed so far, by node index. Nodes beyond the end of the array have consumed none.
     cursors: NDArray[np.int64]
     # The rows of formats.standings, flattened.
-    standings: NDArray[np.float64] = field(default_factory=lambda: np.zeros(0))
+    standings: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))
 
 
 def encode_weights(weights: Vector, parameter_shapes: Mapping[str, tuple[int, ...]]) -> bytes:

@@ -11,9 +11,9 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries, Status
-from guildhall.accounting.standings import Floats
 from guildhall.data.batch import IntArray
 from guildhall.learning.duplicates import Origins
+from guildhall.learning.sampling import Floats
 from guildhall.learning.sketches import SKETCHES_PER_STEP
 
 # A dataset has fewer distinct rows than reported if this share of its sketches recurs within a pass or from

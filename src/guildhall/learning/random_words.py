@@ -9,8 +9,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.standings import Floats
 from guildhall.data.batch import IntArray
+from guildhall.learning.sampling import Floats
 from guildhall.learning.sketches import TEXT_SKETCH_WIDTH, TextKind, TextSketches
 
 # A pool with fewer unlabelled samples gives no references.

@@ -312,7 +312,7 @@ class Pipeline:
             del self._plans[step.key.step]
             self._pool.loss_bisection.record_scored_step(step.key.step)
             self._scored.append(ScoredStep(step.create_draft(state.checkpoint), state))
-            self._inspector.add_validation_sketches(step.get_validation_sketches())
+            step.report_scores(self._inspector)
             self._pacer.record_completion(now)
             self._pool.load_model.record_entries(step.entries)
             self._on_stage_end(step.key.step, "scoring_wait")

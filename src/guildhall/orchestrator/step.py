@@ -156,8 +156,11 @@ class PendingStep:
     def get_sketches(self) -> bytes:
         return b"".join(self._updates[name].sketches for name in self._shards)
 
-    def get_validation_sketches(self) -> bytes:
-        return b"".join(result.validation_sketches for result in self._host_results)
+    def report_scores(self, inspector: SampleInspector) -> None:
+        """Call this after write_scores."""
+        inspector.add_validation_sketches(b"".join(each.validation_sketches for each in self._host_results))
+        controls = (pair for result in self._host_results for pair in result.label_controls)
+        inspector.add_scores(self.entries, controls, self._pin.control, self._plan.learning_rate)
 
     def write_scores(self) -> None:
         """Complete entries. Call this once is_scored, before create_draft."""

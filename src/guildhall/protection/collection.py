@@ -308,9 +308,11 @@ class ShareCollector:
 
     def _accept_share(self, pending: _PendingShare, products: Floats, norm: float) -> None:
         index = pending.context.member_index
-        fingerprint, score_terms = np.split(self._unit * products, [FINGERPRINT_SIZE])
+        fingerprint, score_terms, (label_product,) = np.split(self._unit * products, [FINGERPRINT_SIZE, -1])
         norms = UpdateNorms(self._unit * norm / self._get_discount_factor(pending), 0.0)
-        self.results[index] = FilterResult(pending.verdict, fingerprint.astype(np.float32), norms)
+        self.results[index] = FilterResult(
+            pending.verdict, fingerprint.astype(np.float32), norms, label_product
+        )
         self.scores[index] = score_products(score_terms)
         self._share_total += pending.share
 

@@ -8,6 +8,7 @@ import numpy as np
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.held_out_loss import HeldOutLoss, summarize_losses
+from guildhall.accounting.standings import LabelControls
 from guildhall.accounting.validation_draw import ValidationDraw, get_held_out_samples, is_held_out_loss_due
 from guildhall.data.batch import Batch
 from guildhall.data.hashing import derive_seed
@@ -15,7 +16,9 @@ from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective, CountedSum
 from guildhall.dataplane.models import ModelState
 from guildhall.errors import UndefinedLossError
+from guildhall.formats.weights import Vector
 from guildhall.learning.curvature import CURVATURE_DIRECTION_COUNT, stack_directions
+from guildhall.learning.label_products import StepRates, list_control_seeds
 from guildhall.learning.step_scoring import choose_scoring_subset
 from guildhall.learning.validation_pool import DrawEvaluation, DrawTotals, select_samples, split_draw
 from guildhall.scoring import jobs
@@ -34,6 +37,7 @@ class HostEvaluations:
         self._queue = scoring.queue
         self._collective = collective
         self._sampler = PoolSampler(scoring)
+        self._step_counter = itertools.count()
 
     async def create_baseline(
         self,
@@ -41,20 +45,25 @@ class HostEvaluations:
         step: int,
         parent: Shared[ModelState],
         draw: ValidationDraw | None,
-        *,
-        needs_directions: bool = False,
+        label_direction: Vector | None = None,
     ) -> SharedBaseline:
-        """Every host must call this for every step, in order, because the hosts divide the draw."""
+        """Every host must call this for every step, in order, because the hosts divide the draw.
+
+        label_direction is set if the step has protected updates.
+        """
         arena = self._scoring.arena
         drawn = self._weight_tasks(control, await self._sampler.draw_samples(control.validation_set, draw))
         evaluation = await self._evaluate_draw(step, parent, drawn)
         drawn.report_losses(evaluation.losses)
         draw_weights = drawn.weights.value if drawn.weights else None
         subset = choose_scoring_subset(control, step, drawn.samples.value, evaluation.losses, draw_weights)
-        arguments = parent, drawn.samples, arena.share_value(evaluation), subset, drawn.weights
+        shared_evaluation = arena.share_value(evaluation)
+        arguments = parent, drawn.samples, shared_evaluation, subset, drawn.weights
         baseline = self._queue.run_shared_job(Priority.NORMAL, jobs.create_baseline, *arguments)
-        if not needs_directions:
-            return SharedBaseline(drawn.samples, arena.copy_value(await baseline), drawn.rows)
+        if label_direction is None:
+            return SharedBaseline(
+                drawn.samples, arena.copy_value(await baseline), drawn.rows, shared_evaluation
+            )
         # All hosts use the same seeds, so that a member's host does not affect its score.
         seeds = [derive_seed("curvature", step, index) for index in range(CURVATURE_DIRECTION_COUNT)]
         inputs = parent, drawn.samples, arena.share_value(evaluation.losses), drawn.weights
@@ -65,8 +74,12 @@ class HostEvaluations:
             )
         )
         scoring_baseline, rows = await asyncio.gather(baseline, curvatures)
-        directions = arena.share_value(stack_directions(evaluation, [row.value for row in rows]))
-        return SharedBaseline(drawn.samples, arena.copy_value(scoring_baseline), drawn.rows, directions)
+        directions = arena.share_value(
+            stack_directions(evaluation, [*(row.value for row in rows), label_direction])
+        )
+        return SharedBaseline(
+            drawn.samples, arena.copy_value(scoring_baseline), drawn.rows, shared_evaluation, directions
+        )
 
     async def compute_held_out_loss(
         self, control: ControlState, step: int, model: Shared[ModelState]
@@ -103,6 +116,27 @@ class HostEvaluations:
         pool = await self._scoring.load_asset(control.validation_set)
         job = self._queue.run_shared_job(Priority.NORMAL, jobs.sketch_pool, model, pool, step)
         return (await job).value
+
+    async def measure_label_controls(
+        self,
+        control: ControlState,
+        step: int,
+        parent: Shared[ModelState],
+        shared: SharedBaseline,
+        rates: StepRates,
+    ) -> tuple[LabelControls, ...]:
+        """Call this once for each step of the epoch."""
+        seeds = list_control_seeds(step, next(self._step_counter))
+        if not self._is_assigned_to_host(step):
+            return ()
+        inputs = parent, await self._scoring.load_asset(control.validation_set), shared, rates
+        results = await asyncio.gather(
+            *(
+                self._queue.run_job(Priority.NORMAL, jobs.measure_label_controls, *inputs, seed)
+                for seed in seeds
+            )
+        )
+        return tuple(filter(None, results))
 
     def _weight_tasks(self, control: ControlState, drawn: DrawnSamples) -> DrawnSamples:
         if not (task_weights := control.policy.task_weights):

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from guildhall.accounting.profiles import Rule
 from guildhall.accounting.records import ScoringSubset
 from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.accounting.standings import LabelControls
 from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
 from guildhall.data.batch import Batch
 from guildhall.dataplane.arena import Shared
@@ -16,6 +17,11 @@ from guildhall.learning.curvature import compute_curvature_direction
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.filter import RuleContext, SkillEvaluator, evaluate_rule
 from guildhall.learning.importance import Levels, draw_rows
+from guildhall.learning.label_products import (
+    StepRates,
+    choose_control_rows,
+    run_control_visits,
+)
 from guildhall.learning.sampling import Floats
 from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
 from guildhall.learning.step_scoring import (
@@ -48,7 +54,8 @@ class SharedBaseline(NamedTuple):
     samples: Shared[Batch]
     baseline: Shared[ScoringBaseline]
     drawn_rows: DrawnRows | None
-    # The result of stack_directions, if the step has protected updates.
+    evaluation: Shared[DrawEvaluation]
+    # The result of stack_directions and then the label direction, if the step has protected updates.
     directions: Shared[Vector] | None = None
 
 
@@ -151,6 +158,27 @@ def evaluate_skill_rule(
 
 def sketch_pool(model: FlatModel, state: Shared[ModelState], pool: Shared[Batch], step: int) -> bytes:
     return sketch_validation_samples(model, state.value.weights, pool.value, step)
+
+
+def measure_label_controls(
+    model: FlatModel,
+    parent: Shared[ModelState],
+    pool: Shared[Batch],
+    shared: SharedBaseline,
+    rates: StepRates,
+    seed: int,
+) -> LabelControls | None:
+    samples, evaluation, state = (
+        _copy_samples(shared.samples, slice(None)),
+        shared.evaluation.value,
+        parent.value,
+    )
+    draw_weights = shared.baseline.value.draw_weights
+    batch = choose_control_rows(model, pool.value, samples, evaluation.losses, draw_weights, seed)
+    pool.verify()
+    return run_control_visits(
+        model, state.weights, state.second_moment, rates, batch, evaluation.gradient, seed
+    )
 
 
 def create_skill_baseline(model: FlatModel, parent: Shared[ModelState], probe: SharedProbe) -> SkillBaseline:

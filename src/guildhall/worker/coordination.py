@@ -17,7 +17,8 @@ from guildhall.dataplane.host import HostGroup
 from guildhall.dataplane.models import ModelState
 from guildhall.formats.weights import Vector, encode_weights
 from guildhall.formats.wire.step_messages import HostResult
-from guildhall.learning.update import MomentTransition, advance_second_moment
+from guildhall.learning.label_products import StepRates, compute_label_direction
+from guildhall.learning.update import MomentTransition, advance_second_moment, compute_scale
 from guildhall.models.factory import BUILT_IN_FACTORIES
 from guildhall.scoring.evaluations import HostEvaluations
 from guildhall.scoring.jobs import SharedBaseline
@@ -51,6 +52,7 @@ class HostCoordinator:
         self, host: HostGroup, collective: Collective, exchange: ProbeExchange, scoring: ScoringService
     ) -> None:
         self._host = host
+        self._model = scoring.model
         self._collective = collective
         self._exchange = exchange
         self._probes = HostProbes(scoring, exchange)
@@ -76,9 +78,14 @@ class HostCoordinator:
         await asyncio.gather(*map(share_probe, [*owned_skills, *sorted(skills.difference(owned_skills))]))
 
     async def share_baseline(self, plan: StepPlan, parent: Shared[ModelState]) -> None:
-        draw = plan.message.validation_draw
+        message, direction = plan.message, None
+        if message.session_key:
+            scale = compute_scale(plan.control.policy, parent.value.second_moment)
+            direction = compute_label_direction(
+                self._model, parent.value.weights, scale, message.learning_rate, plan.batch_size
+            )
         baseline = await self._evaluations.create_baseline(
-            plan.control, plan.step, parent, draw, needs_directions=plan.message.session_key is not None
+            plan.control, plan.step, parent, message.validation_draw, direction
         )
         self._host.broadcast_value(plan.step, BASELINE, baseline)
 
@@ -101,15 +108,17 @@ class HostCoordinator:
         self._host.broadcast_value(plan.step + 1, MODEL, ModelState(weights, second_moment))
 
     async def describe_result(
-        self, plan: StepPlan, model: Shared[ModelState], shared: SharedBaseline
+        self, plan: StepPlan, parent: Shared[ModelState], model: Shared[ModelState], shared: SharedBaseline
     ) -> HostResult:
         """model is the one that the step of plan produced."""
         # No later step could undo a committed model without a loss. Built-in ones have one at any weights.
         if plan.message.scores_first or plan.control.manifest.model.factory not in BUILT_IN_FACTORIES:
             await self._evaluations.verify_loss(plan.step, model, shared.samples)
-        held_out_loss, sketches = await asyncio.gather(
+        rates = StepRates(plan.control.policy, plan.message.learning_rate, plan.batch_size)
+        held_out_loss, sketches, label_controls = await asyncio.gather(
             self._evaluations.compute_held_out_loss(plan.control, plan.step, model),
             self._evaluations.sketch_pool(plan.control, plan.step, model),
+            self._evaluations.measure_label_controls(plan.control, plan.step, parent, shared, rates),
         )
         encoded_weights = encode_weights(model.value.weights, plan.control.manifest.parameter_shapes)
         return HostResult(
@@ -118,6 +127,7 @@ class HostCoordinator:
             held_out_loss,
             sketches,
             shared.drawn_rows,
+            label_controls=label_controls,
         )
 
     async def _add_shard_sums(self, step: int, parameter_count: int) -> CountedSum:

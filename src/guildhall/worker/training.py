@@ -257,7 +257,7 @@ class EpochTrainer:
             key=plan.message.key,
             scores={index: result.score for index, result in scores.items()},
             half_differences={index: result.half_difference for index, result in scores.items()},
-            host_result=await self._coordinator.describe_result(plan, model, baseline)
+            host_result=await self._coordinator.describe_result(plan, parent, model, baseline)
             if self._coordinator
             else None,
         )

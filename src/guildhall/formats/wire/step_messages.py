@@ -12,6 +12,7 @@ from guildhall.accounting.events import Event, NodeDataChanged
 from guildhall.accounting.held_out_loss import HeldOutLoss
 from guildhall.accounting.records import Head, ScoringSubset, StepRecord, SupplementaryNoise
 from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.accounting.standings import LabelControls
 from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
 
 
@@ -209,6 +210,8 @@ class HostResult(Struct, frozen=True):
     validation_sketches: bytes = b""
     # See StepRecord.
     drawn_rows: DrawnRows | None = None
+    # The hosts supply these in round-robin order too.
+    label_controls: tuple[LabelControls, ...] = ()
 
 
 class ShardScores(Message, frozen=True):

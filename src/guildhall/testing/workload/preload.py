@@ -218,7 +218,7 @@ def _create_entry_template(control: ControlState) -> Entries:
     allocation = allocate_batch(control)
     entries = create_entries(len(members))
     # Without an update_norm, these entries leave the standings empty.
-    entries["discount"] = compute_discounts(control.pay_rules, allocation, np.zeros(0))
+    entries["discount"] = compute_discounts(control.pay_rules, allocation, np.zeros(0, np.int64))
     for row, member in zip(entries, members, strict=True):
         row["member_index"], row["profile_version"] = member.index, member.profile.version
         if DenyAll() in member.profile.rules:

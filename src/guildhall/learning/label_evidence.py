@@ -1,0 +1,100 @@
+"""Compares label products with those of the control visits. No I/O; see journal/label-test.md."""
+
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting.entries import Entries, Status
+from guildhall.accounting.standings import LABEL_COLUMNS, MAX_LABEL_SAMPLES, UNIT, LabelControls
+from guildhall.data.batch import IntArray
+from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
+from guildhall.learning.label_products import CONTROL_SAMPLE_COUNT
+from guildhall.learning.sampling import Floats
+
+# The controls' means and variances cover this many of the latest pairs, and are unused below the minimum.
+CONTROL_PAIR_COUNT = 24
+MIN_CONTROL_PAIR_COUNT = 8
+# Bounds the fraction of wrong labels that one visit can show, in either direction.
+MAX_FRACTION = 3
+# Labels that the model has never learned have the product of wrong ones, but score higher. They count as
+# correct while the score per sample exceeds that of random labels by this many standard deviations.
+MIN_SCORE_EXCESS = 0.25
+SCORE_HORIZON_SAMPLES = 128
+
+_MEMBER_DTYPE = np.dtype(
+    [(name, "f8") for name in (*LABEL_COLUMNS, "score_excess", "scored_count", "has_random_words")]
+)
+
+
+class LabelTester:
+    def __init__(self) -> None:
+        self._controls: list[LabelControls] = []
+        # By member index. The label columns are those that write_evidence has not yet written.
+        self._members = np.zeros(0, _MEMBER_DTYPE)
+
+    def add_step(self, entries: Entries, controls: Iterable[LabelControls], limit_ratios: Floats) -> None:
+        """entries have their scores, and limit_ratios are their results of compute_limit_ratios."""
+        self._controls = [*self._controls, *controls][-CONTROL_PAIR_COUNT:]
+        is_applied = entries["status"] == Status.APPLIED
+        if len(self._controls) < MIN_CONTROL_PAIR_COUNT or not is_applied.any():
+            return
+        applied = entries[is_applied]
+        means, variances = self._summarize_controls(limit_ratios[is_applied])
+        # An underconfident model has a negative level, above which would be any data that it does not know.
+        true_levels = means[0].clip(0)
+        gaps = (means[1] - true_levels).clip(1)
+        gap_errors = np.sqrt((variances[0] + variances[1]) / CONTROL_SAMPLE_COUNT / len(self._controls))
+        # The controls lack a member's noise.
+        noise_variances = UNIT**2 * applied["has_noise"].astype(np.float64)
+        sample_weights = np.minimum(
+            1, (gaps - gap_errors - 1).clip(0) ** 2 / (variances[0] + noise_variances + 1)
+        )
+        members = self._read_members(applied["member_index"])
+        sample_counts = count_used_samples(applied).clip(1)
+        counts = sample_counts.clip(max=MAX_LABEL_SAMPLES)
+        scores = applied["score"] / sample_counts / (1 - applied["discount"] / DISCOUNT_SCALE)
+        excesses = ((scores - means[2]) / (np.sqrt(variances[2]) + 1)).clip(-MAX_FRACTION, MAX_FRACTION)
+        for name, values in ("score_excess", counts * excesses), ("scored_count", counts):
+            members[name] = members[name] * SCORE_HORIZON_SAMPLES / (SCORE_HORIZON_SAMPLES + counts) + values
+        min_excesses = MIN_SCORE_EXCESS * members["scored_count"] + np.sqrt(members["scored_count"])
+        max_fractions = MAX_FRACTION * (members["score_excess"] <= min_excesses)
+        fractions = ((applied["label_product"] - true_levels) / gaps).clip(-MAX_FRACTION, max_fractions)
+        # Text has a product of 0, which would dilute the evidence of random words.
+        weights = UNIT * sample_weights * counts * (members["has_random_words"] == 0)
+        members["label_weight"] += weights
+        members["wrong_label_weight"] += weights * fractions
+        members["has_random_words"] = 0
+        self._members[applied["member_index"]] = members
+
+    def add_texts(
+        self, member_indexes: IntArray, sample_counts: IntArray, is_random: NDArray[np.bool_]
+    ) -> None:
+        """Each sample of random words counts as a wrong label, and each other one as a correct label."""
+        members, weights = (
+            self._read_members(member_indexes),
+            UNIT * sample_counts.clip(max=MAX_LABEL_SAMPLES),
+        )
+        members["has_random_words"] = is_random
+        members["label_weight"] += weights
+        members["wrong_label_weight"] += weights * is_random
+        self._members[member_indexes] = members
+
+    def write_evidence(self, entries: Entries) -> None:
+        is_written = (entries["status"] == Status.APPLIED) & (entries["member_index"] < len(self._members))
+        indexes = entries["member_index"][is_written]
+        for name in LABEL_COLUMNS:
+            entries[name][is_written] = self._members[name][indexes]
+            self._members[name][indexes] = 0
+
+    def _summarize_controls(self, limit_ratios: Floats) -> tuple[Floats, Floats]:
+        """Return the means and variances of the first three fields of the controls, clipped at each limit."""
+        controls = np.transpose(self._controls)[:, None]
+        ratios, rows = np.unique(limit_ratios, return_inverse=True)
+        values = controls[:3] / np.maximum(1, controls[[3, 4, 4]] / ratios[:, None])
+        return values.mean(2)[:, rows], CONTROL_SAMPLE_COUNT * values.var(2, ddof=1)[:, rows]
+
+    def _read_members(self, indexes: IntArray) -> NDArray[np.void]:
+        if (missing_count := int(indexes.max(initial=0)) + 1 - len(self._members)) > 0:
+            self._members = np.concatenate([self._members, np.zeros(missing_count, _MEMBER_DTYPE)])
+        return self._members[indexes]

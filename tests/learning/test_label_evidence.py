@@ -1,0 +1,68 @@
+import numpy as np
+import pytest
+
+from guildhall.accounting.entries import Status, create_entries
+from guildhall.accounting.standings import MAX_LABEL_SAMPLES, UNIT, LabelControls
+from guildhall.learning.label_evidence import MIN_CONTROL_PAIR_COUNT, LabelTester
+
+TRUE_LEVEL, RANDOM_LEVEL, RANDOM_SCORE = 1000, 9000, 500
+
+
+def collect_evidence(step_count=40, levels=(TRUE_LEVEL, RANDOM_LEVEL), limit_ratios=1.0, **columns):
+    """Return the entries, with shape [steps, members]. A score is per undiscounted sample."""
+    generator, tester = np.random.default_rng(0), LabelTester()
+    entries = create_entries(step_count * len(columns["label_product"])).reshape(step_count, -1)
+    entries["member_index"], entries["status"] = np.arange(entries.shape[1]), Status.APPLIED
+    for name, values in ({"sample_count": 10, "score": RANDOM_SCORE} | columns).items():
+        entries[name] = values
+    entries["score"] = entries["score"] * entries["sample_count"] * (1000 - entries["discount"]) // 1000
+    for step_entries in entries:
+        tester.write_evidence(step_entries)
+        controls = LabelControls(*generator.normal([*levels, RANDOM_SCORE], 200), 0.25, 1)
+        tester.add_step(step_entries, [controls], np.broadcast_to(limit_ratios, len(step_entries)))
+    return entries
+
+
+def compute_fractions(entries):
+    return entries["wrong_label_weight"].sum(0) / entries["label_weight"].sum(0)
+
+
+def test_fraction_of_wrong_labels_is_linear_between_the_controls():
+    entries = collect_evidence(label_product=[TRUE_LEVEL, 5000, RANDOM_LEVEL])
+    assert compute_fractions(entries) == pytest.approx([0, 0.5, 1], abs=0.02)
+    assert not entries["label_weight"][:MIN_CONTROL_PAIR_COUNT].any()
+
+
+def test_controls_are_clipped_at_the_norm_limit_of_each_member():
+    products = [RANDOM_LEVEL, RANDOM_LEVEL / 4, TRUE_LEVEL]
+    entries = collect_evidence(label_product=products, limit_ratios=[1, 0.25, 0.25], score=0)
+    assert compute_fractions(entries) == pytest.approx([1, 1, 0], abs=0.05)
+
+
+def test_controls_without_a_gap_give_almost_no_evidence():
+    entries = collect_evidence(levels=(TRUE_LEVEL, TRUE_LEVEL), label_product=[RANDOM_LEVEL])
+    assert entries["label_weight"].sum() < UNIT
+
+
+def test_unknown_data_is_not_wrong_for_an_underconfident_model():
+    assert compute_fractions(collect_evidence(levels=(-5000, 3000), label_product=[0])) == 0
+
+
+@pytest.mark.parametrize("discount", [0, 990])
+def test_labels_that_score_far_above_random_ones_are_not_wrong(discount):
+    scores = [RANDOM_SCORE, 4 * RANDOM_SCORE]
+    entries = collect_evidence(label_product=[RANDOM_LEVEL] * 2, score=scores, discount=discount)
+    assert compute_fractions(entries) == pytest.approx([1, 0], abs=0.02)
+
+
+def test_noise_lowers_the_weight_and_a_large_visit_has_a_bounded_one():
+    columns = {"label_product": [0] * 3, "has_noise": [0, 1, 0], "sample_count": [10, 10, 4096]}
+    weights = collect_evidence(levels=(0, 800), **columns)["label_weight"][-1]
+    assert 0 < weights[1] < weights[0] / 2
+    assert weights[2] == MAX_LABEL_SAMPLES * UNIT
+
+
+def test_evidence_waits_for_an_applied_entry():
+    statuses = np.where(np.arange(40)[:, None] == 20, Status.VETOED, Status.APPLIED)
+    weights = collect_evidence(label_product=[0], status=statuses)["label_weight"][19:23, 0]
+    assert weights.tolist() == [10 * UNIT, 0, 10 * UNIT, 10 * UNIT]
