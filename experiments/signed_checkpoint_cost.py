@@ -1,6 +1,6 @@
 """The CPU time and the size of a signed checkpoint, by the numbers of members and of settled months.
 
-Run `python experiments/signed_checkpoint_cost.py`. See journal/signed-checkpoints.md.
+Run `python -m experiments.signed_checkpoint_cost`. See journal/signed-checkpoints.md.
 """
 
 import os

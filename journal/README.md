@@ -22,6 +22,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Sampled probe checks](sampled-probe-checks.md) | How a protected node checks the service's probe results with 4% of its CPU time |
 | [Fingerprints](fingerprints.md) | Detecting a dropped or doubled update without storing updates |
 | [Member keys](member-keys.md) | Which edits are signed, what a node remembers, and replacing lost keys |
+| [Signed checkpoints](signed-checkpoints.md) | Where entries are hashed, attestations instead of a log, and the origin of the service's key |
 | [Member recomputation](member-recomputation.md) | Previews and entry verification from a member's own data |
 
 ## Ledger and API

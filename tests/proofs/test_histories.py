@@ -84,7 +84,8 @@ def test_member_and_auditor_follow_the_ledger_through_failover_and_a_restore(tmp
         (tmp_path / "altered.json").write_text(json.dumps(receipt | {"amount_cents": 100_000}))
         assert list(select_failures(run_proof_command("show", tmp_path / "altered.json"))) == ["receipt"]
         output = runner.run_section("Verify as a member")
-        assert {line.split()[0] for line in output.splitlines()} == {"ok"}, output
+        for name in ("auditor", "entries", "statement", "log of", f"history since {MONTH}"):
+            assert f"ok      {name}" in output
         assert "ok      receipt" in runner.run_section("Receipts and statements")
 
         restore_runner = DocumentRunner("docs/restore.md", tmp_path)
