@@ -30,7 +30,9 @@ def run_ledger_command(cluster, name, *arguments, expected_exit_code=0):
 def run_preloaded_cluster(directory):
     with LocalCluster.create(directory, create_test_spec()) as cluster:
         preload_history(
-            list(map(cluster.get_data_directory, cluster.list_names("ledger"))), PRELOADED_STEP_COUNT
+            list(map(cluster.get_data_directory, cluster.list_names("ledger"))),
+            PRELOADED_STEP_COUNT,
+            key_directories=cluster.admin.key_directories,
         )
         cluster.start()
         assert wait_for_steps(cluster, 3) > PRELOADED_STEP_COUNT

@@ -79,7 +79,10 @@ def test_ledger_continues_across_model_changes(tmp_path):
         first_task = replace(first_task, labels=("sarcastic", *first_task.labels))
         tasks = (first_task, *other_tasks, Task("spam", ("no", "yes")))
         output, second_version = change_model(replace(spec.model, tasks=tasks, sequence_length=40))
-        assert "must confirm their profile: none" in output
+        assert f"must confirm their profile: {RULE_ID}, {DENYING_ID}\n" in output
+        (tmp_path / "probe.jsonl").write_text(json.dumps(PROBE_ROW))
+        assert runner.run_script("guildhall skill verify pricing probe.jsonl").returncode == 0
+        member.confirm_profile(RULE_ID, profile.version)
         new_step = wait_for_applied_step(auditor, RULE_ID, second_version)
         old_config_path = config_path.with_suffix(f".before-{second_version}.toml")
         assert_entry_verifies(member, new_step, config_path)
@@ -87,7 +90,7 @@ def test_ledger_continues_across_model_changes(tmp_path):
             assert_entry_verifies(member, old_step, config_path)
 
         output, third_version = change_model(replace(spec.model, vocabulary_size=4096, options={"width": 32}))
-        assert f"must confirm their profile: {RULE_ID}\n" in output
+        assert f"must confirm their profile: {RULE_ID}, {DENYING_ID}\n" in output
         cluster.stop([NODE_ID])
         shutil.copy(old_config_path, config_path)
         cluster.start([NODE_ID])
@@ -102,7 +105,6 @@ def test_ledger_continues_across_model_changes(tmp_path):
             member.confirm_profile(RULE_ID, profile.version)
         wait_for_steps(cluster, 3)
         assert list_reasons(auditor, RULE_ID, third_version - 1) == {"unconfirmed"}
-        (tmp_path / "probe.jsonl").write_text(json.dumps(PROBE_ROW))
         runner.run_section("Members: confirm")
         assert_entry_verifies(member, wait_for_applied_step(auditor, RULE_ID, third_version), config_path)
 
@@ -111,7 +113,11 @@ def test_ledger_continues_across_model_changes(tmp_path):
         assert Predictor(tmp_path / "old").classify_text("good", "sentiment").probabilities.keys() == set(
             spec.model.tasks[0].labels
         )
-        assert list_reasons(auditor, DENYING_ID, denial.effective_step) == {"deny_all", "model_change"}
+        assert list_reasons(auditor, DENYING_ID, denial.effective_step) == {
+            "deny_all",
+            "model_change",
+            "unconfirmed",
+        }
         assert auditor.get_history().points[-1].version > third_version
         month = treasurer.end_month(treasurer.get_status().open_month).month
         treasurer.settle_month(month, 100_000)

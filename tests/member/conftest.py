@@ -23,6 +23,7 @@ def client(tmp_path):
     client = Mock(ca_file=tmp_path / "ca.crt", enroll_node=Mock(side_effect=sign_request))
     client.ca_file.write_text(authority.certificate_pem)
     client.get_identity.return_value = TokenInfo("0" * 64, "enrollment", "clinic")
+    client.get_signing_context.return_value = Mock(signed_profile=None, recovery_key=None, node_count=1)
     client.get_cooperative().manifest.model = create_small_spec()
     with socket.socket() as reserved:
         reserved.bind(("127.0.0.1", 0))
