@@ -15,8 +15,10 @@ from experiments.strategic_agents import predict_labels
 from experiments.strategies import DEFAULT_NAMES, STRATEGIES
 from experiments.trainer import Trainer
 from guildhall.accounting.entries import create_entries
+from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.profiles import DenyAll
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.system.runtime import configure_allocator
 
@@ -38,6 +40,8 @@ def run_experiment(
     rule_fraction: float = 0.0,
     reduced_model: bool = False,
     protected: Annotated[bool, typer.Option(help="Whether all members are protected.")] = False,
+    mixed: Annotated[bool, typer.Option(help="Whether every second member is protected.")] = False,
+    alone_step: Annotated[int | None, typer.Option(help="From this step on, only member 0 trains.")] = None,
     samples_per_member: int = 10,
     pool_size: int | None = None,
     validation_draw_size: int = 512,
@@ -76,6 +80,7 @@ def run_experiment(
         process_count,
     )
     trainer.protected_ids = set(population.cooperative.agents if protected else ())
+    trainer.protected_ids |= set(list(population.cooperative.agents)[seed % 2 :: 2] if mixed else ())
     entries = create_entries(step_count * len(members)).reshape(step_count, -1)
     entries["member_index"] = np.arange(len(members))
     metrics, batch_sizes = [], []
@@ -89,6 +94,9 @@ def run_experiment(
             dataset = population.cooperative.agents[member.member_id].dataset
             for change in list_timed_changes(strategy, member, dataset, step):
                 trainer.apply_change(change, step)
+        for member in trainer.control.list_enrolled_members()[1:] if step == alone_step else ():
+            edit = ProfileEdited(member.member_id, member.profile.version + 1, (DenyAll(),))
+            trainer.apply_change(edit, step)
         if failover_interval and step % failover_interval == 0:
             trainer.reset_inspector()
         result = trainer.run_step(step)

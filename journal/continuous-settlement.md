@@ -23,7 +23,7 @@ We tuned on six runs of a prototype's training loop (seeds 11 to 13, CLINC150 an
 | **`min(1, (3p/2)^2)`** | 100, 110, 129% | 50% |
 
 With `p` or `p^2`, every absence lowers the others' pay per sample, and the absent member earns more than the rate limit for the samples that it did supply. The chosen weight leaves ordinary vetoes and absences alone.
-It keeps the lone member within 115% from five members on. With three or four, one member is too large a part of the batch.
+It keeps the lone member within 115% from six members on, also if its steps begin a new month. With fewer, one member is too large a part of the batch.
 
 **Same steps.** The prototype weighted the samples but not the differences of the scores, which inflates those by `1/p`. Both are weighted now. By itself, comparing within steps moved synthetic joiners from 39% (14 to 62) to 96% (81 to 104).
 Our first version divided each step's terms by 1,000, and the rounding moved amounts by 0.03% with scores of 1,000 units. The sums now keep the thousandths, and wrap around.

@@ -57,7 +57,7 @@ A change now has no effect while more than 200 steps remain, and no replay pause
 
 A member can resume training, or prevent the pause, as often as it likes by appending a row. We found no limit that would not also withhold an honest member's new data,
 and paying less for resumed steps would take a joiner's pay. It earned more than the others only while they were absent, so resumption now
-[waits for them](convergence.md#resumption-waits-for-the-members).
+[waits for them](convergence.md).
 
 ## Near repeats in the node's index (rejected)
 

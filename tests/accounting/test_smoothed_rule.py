@@ -88,12 +88,12 @@ def test_absence_of_a_third_of_the_batch_changes_no_pay_per_sample():
     assert compute_relative_pay(month) == [100, 100, 50]
 
 
-@pytest.mark.parametrize("member_count", [5, 9, 60])
+@pytest.mark.parametrize("member_count", [6, 9, 60])
 @pytest.mark.parametrize("starts_month", [False, True])
 def test_member_that_trains_alone_for_600_steps_gains_at_most_15_percent(member_count, starts_month):
     rates = [1000] * member_count
     shared, alone = (
-        [create_step(rates)] * (300 + 150 * starts_month),
+        [create_step(rates)] * 300,
         [create_step(rates, absent=range(1, member_count))] * 600,
     )
     settlement = settle_months(shared, alone) if starts_month else settle_months(shared + alone)

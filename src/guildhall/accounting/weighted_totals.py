@@ -16,7 +16,7 @@ from guildhall.formats.entries import DISCOUNT_SCALE, compute_sample_discounts, 
 FULL_STEP_WEIGHT = 1000
 MEDIAN_NORM_RATIO = 1000
 # This bounds the effect of one step on a member's mean.
-MAX_NORM_RATIO = 10 * MEDIAN_NORM_RATIO
+MAX_NORM_RATIO = 5 * MEDIAN_NORM_RATIO
 
 
 class StepScale(NamedTuple):
@@ -137,6 +137,6 @@ def _compute_norm_ratios(entries: Entries, is_applied: NDArray[np.bool_]) -> NDA
     """Every operation is elementwise and correctly rounded, so every machine computes the same integers."""
     squares = np.square(entries["update_norm"], dtype=np.float64) / count_used_samples(entries).clip(1)
     ordered = np.sort(squares[is_applied])
-    if not (median := ordered[(len(ordered) - 1) // 2]):
+    if not (median := ordered[len(ordered) // 2]):
         return np.full(len(entries), MEDIAN_NORM_RATIO)
     return np.asarray(np.minimum(MEDIAN_NORM_RATIO * squares / median, MAX_NORM_RATIO), np.int64)

@@ -84,7 +84,7 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Su
         total_count, total_score = sum(paid_counts), sum(scores)
         weight = min(1000, math.ceil(1000 * Fraction(3 * sum(counts), 2 * batch_size) ** 2))
         average_quota = 1000 * batch_size // (len(rows) - entries["reason"].tolist().count(Reason.NO_DATA))
-        median_square = statistics.median_low(
+        median_square = statistics.median_high(
             norm**2 / count for norm, count in zip(norms, counts, strict=True)
         )
         sums.total.update(weight=weight, score=weight * total_score, unweighted=total_count)
@@ -94,7 +94,7 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Su
             if status == Status.VETOED:
                 sums.vetoed[key] += weight * paid_count
             if status == Status.APPLIED:
-                ratio = min(10_000, int(1000 * (norm**2 / count) / median_square)) if median_square else 1000
+                ratio = min(5000, int(1000 * (norm**2 / count) / median_square)) if median_square else 1000
                 sums.applied[key] += weight * paid_count
                 excess = weight * score - weight * paid_count * total_score // total_count
                 sums.score[key] += excess
