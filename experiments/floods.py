@@ -15,6 +15,7 @@ import uvloop
 
 from guildhall import schemas
 from guildhall.accounting.profiles import MAX_RULE_COUNT, MaxUpdateNorm
+from guildhall.client.signing import require_signing_key, sign_edit
 from guildhall.cluster.admin import AdminDirectory
 from guildhall.data.examples import Example
 from guildhall.data.synthetic import SYNTHETIC_TASKS
@@ -95,6 +96,9 @@ class _FloodClient:
         with flood.admin.create_client("auditor") as client:
             self._status = client.get_status()
             self._profile_version = client.get_profile(flood.member_id).version
+            self._key = require_signing_key(
+                client.key_directories, client.get_signing_context(flood.member_id)
+            )
         self._csr_pem = create_key_and_request()[1]
 
     async def repeat_requests(self) -> None:
@@ -134,11 +138,11 @@ class _FloodClient:
 
     async def _edit_profile(self) -> None:
         rules = tuple(MaxUpdateNorm(random.uniform(1e3, 1e6)) for _ in range(MAX_RULE_COUNT))
-        path = f"/members/{self._flood.member_id}/profile"
-        if data := await self._send_request("GET", path):
-            await self._send_request(
-                "PUT", path, schemas.ProfileEdit(msgspec.json.decode(data)["version"], rules)
-            )
+        path = f"/members/{self._flood.member_id}"
+        if data := await self._send_request("GET", f"{path}/signing-context"):
+            context = msgspec.json.decode(data, type=schemas.SigningContext)
+            edit = schemas.ProfileEdit(context.terms.version, rules, sign_edit(self._key, context, rules))
+            await self._send_request("PUT", f"{path}/profile", edit)
 
     async def _replace_token(self) -> None:
         body = schemas.TokenRequest("member", self._flood.member_id)

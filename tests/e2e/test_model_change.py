@@ -113,11 +113,7 @@ def test_ledger_continues_across_model_changes(tmp_path):
         assert Predictor(tmp_path / "old").classify_text("good", "sentiment").probabilities.keys() == set(
             spec.model.tasks[0].labels
         )
-        assert list_reasons(auditor, DENYING_ID, denial.effective_step) == {
-            "deny_all",
-            "model_change",
-            "unconfirmed",
-        }
+        assert list_reasons(auditor, DENYING_ID, denial.effective_step) == {"deny_all", "unconfirmed"}
         assert auditor.get_history().points[-1].version > third_version
         month = treasurer.end_month(treasurer.get_status().open_month).month
         treasurer.settle_month(month, 100_000)

@@ -3,6 +3,7 @@
 import asyncio
 
 from guildhall.accounting.entries import Reason
+from guildhall.accounting.events import ProfileEdited
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.profiles import MAX_STEPS_IN_FLIGHT
 from guildhall.testing.faults.hooks import pause_scoring
@@ -61,3 +62,4 @@ def test_total_limits_hold_across_failover_aborts_and_edits(tmp_path):
     assert ledger.entries["skill_gains"].min() < 0 < ledger.entries["skill_gains"].max()
     assert Reason.MAX_TOTAL_SKILL_GAIN in ledger.entries["reason"]
     assert ledger.entries["excluded_count"][ledger.is_applied].any()
+    assert any(edit.signed_profile for _, edit in ledger.select_changes(ProfileEdited))
