@@ -64,7 +64,7 @@ class FloorTraining:
             floor_count = noise_floor.count_floor_samples(model.spec, len(batch)) * has_noise
             update = run_visit(model, self.weights, batch)
             norm = builder.scale_gradient(update, len(batch), floor_sample_count=floor_count).total
-            limit = optimizer.compute_noisy_max_norm(rate, len(update), batch_size, floor_count)
+            limit = optimizer.compute_noisy_max_norm(rate, len(update), batch_size, len(batch), floor_count)
             self.clip_flags.append(math.isclose(norm, limit))
             hidden_sum += update
         terms = [noise_floor.compute_noise_terms(model.spec, len(each), 0) for each in protected if has_noise]
@@ -93,6 +93,7 @@ def measure_floor(
     step_count: int = 1024,
     has_noise: bool = True,
     max_signal_ratio: float = noise_floor.MAX_SIGNAL_RATIO,
+    max_own_signal_ratio: float = noise_floor.MAX_OWN_SIGNAL_RATIO,
     floor_visit_count: int = noise_floor.FLOOR_VISIT_COUNT,
     seed: int = 1,
 ) -> None:
@@ -103,7 +104,8 @@ def measure_floor(
     """
     torch.set_num_threads(1)
     configure_allocator()
-    vars(optimizer)["MAX_SIGNAL_RATIO"], noise_floor.FLOOR_VISIT_COUNT = max_signal_ratio, floor_visit_count
+    vars(optimizer).update(MAX_SIGNAL_RATIO=max_signal_ratio, MAX_OWN_SIGNAL_RATIO=max_own_signal_ratio)
+    noise_floor.FLOOR_VISIT_COUNT = floor_visit_count
     training = FloorTraining(clinc_directory, batch_size, seed)
     corpus, generator = training.corpus, training.generator
     target_count = TARGET_COUNT if newcomer_step else protected_count

@@ -25,6 +25,7 @@ from experiments.word_recovery import (
 )
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.noise_floor import count_floor_samples
 from guildhall.data.batch import Batch
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.step_messages import StepKey
@@ -79,7 +80,10 @@ class Training:
         self.fingerprints = []
         for start in range(0, len(batch), quota):
             gradient = run_visit(self.model, self.weights, batch[start : start + quota])
-            update = build_update(gradient, scale, self.policy, self.policy.learning_rate, quota, len(batch))
+            floor_count = count_floor_samples(self.model.spec, quota) if noise_generator else 0
+            update = build_update(
+                gradient, scale, self.policy, self.policy.learning_rate, quota, len(batch), floor_count
+            )
             if noise_generator:
                 deviation = compute_noise_deviation(self.policy.learning_rate, len(batch), quota, 0)
                 add_noise(update, noise_generator.bytes(32), StepKey(0, 0), start // quota, deviation)

@@ -287,7 +287,9 @@ class ShardRunner:
         floor_count = count_floor_samples(plan.control.manifest.model, sample_count)
         max_norm = (1 - entry["discount"] / DISCOUNT_SCALE) * min(
             compute_max_norm(plan.control.policy, len(update), plan.batch_size, sample_count),
-            compute_noisy_max_norm(plan.learning_rate, len(update), plan.batch_size, floor_count),
+            compute_noisy_max_norm(
+                plan.learning_rate, len(update), plan.batch_size, sample_count, floor_count
+            ),
         )
         update *= np.float32(max_norm / max(max_norm, compute_norm(update)))
         agent.alter_update(context, update, max_norm)

@@ -1,8 +1,10 @@
+import functools
 import itertools
 
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.manifest import ModelSpec, Task
 from guildhall.accounting.noise_floor import (
     compute_noise_terms,
@@ -10,7 +12,12 @@ from guildhall.accounting.noise_floor import (
     count_admitted_members,
     get_min_sample_count,
 )
+from guildhall.accounting.records import SupplementaryNoise
+from guildhall.accounting.verification import verify_entries
+from guildhall.errors import IntegrityError
+from guildhall.ledger.store.state import advance_state
 from guildhall.models.options import complete_options
+from tests.support.replica_chain import Chain
 
 STANDIN = ModelSpec(tasks=(Task("task", ("no", "yes")),))
 MINILM = replace(STANDIN, factory="huggingface", tokenizer="sentence-transformers/all-MiniLM-L6-v2")
@@ -69,3 +76,31 @@ def test_admitted_nodes_are_the_largest_set_that_meets_all_of_its_demands(other_
         member_count = count_admitted_members(min_counts, other_count)
         assert sorted(count for count in min_counts if count <= member_count) == sorted(expected)
         assert member_count == len(expected) + other_count
+
+
+def test_step_must_record_exactly_the_noise_that_its_floor_requires():
+    chain = Chain()
+    chain.append_steps(1)
+    state = functools.reduce(advance_state, (each.record for each in chain.payloads), None)
+    entries = decode_entries(state.record.entries)
+    entries["has_noise"][0] = entries["is_protected"][0] = 1
+    sample_count, spec = int(entries["sample_count"][0]), state.control.manifest.model
+    noise = SupplementaryNoise("custodian", (get_min_sample_count(spec) - sample_count) * 10**6, (0.0,) * 4)
+
+    def verify_noise(*supplements, format_version=5):
+        record = replace(state.record, supplementary_noise=supplements, format_version=format_version)
+        verify_entries(record, entries, state.control)
+
+    verify_noise(noise)
+    verify_noise(format_version=4)
+    for supplements in (
+        (),
+        [replace(noise, weight=noise.weight - 1)],
+        [replace(noise, source="service")],
+        [noise] * 2,
+    ):
+        with pytest.raises(IntegrityError, match="its noise floor requires"):
+            verify_noise(*supplements)
+    for fingerprint in (1e6, 0, 0, 0), (float("nan"), 0, 0, 0), ():
+        with pytest.raises(IntegrityError, match="cannot explain its fingerprint"):
+            verify_noise(replace(noise, fingerprint=fingerprint))

@@ -93,7 +93,12 @@ def test_local_copy_of_minilm_has_its_minimum(model, tmp_path, monkeypatch, weig
         ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY).run_request(create_request(model))
 
 
-def test_node_limits_its_update_to_a_fraction_of_the_floor_that_it_seals(model):
+@pytest.mark.parametrize(
+    ("sample_count", "floor_count", "expected_ratio"), [(8, 2048, 0.125), (64, 2048, 0.3), (512, 4096, 0.3)]
+)
+def test_node_limits_its_update_to_a_fraction_of_the_floor_that_it_seals(
+    model, sample_count, floor_count, expected_ratio
+):
     dataset = SyntheticDataset(SyntheticSource(seed=0, sample_count=10_000), model.spec)
     runner, core = (
         ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY, 5),
@@ -101,15 +106,18 @@ def test_node_limits_its_update_to_a_fraction_of_the_floor_that_it_seals(model):
     )
     scale = np.full(model.parameter_count, 1e6, np.float32).data
     request = replace(create_request(model), session_key=core.session_key, scale=scale, clip_factor=1e9)
+    request = replace(request, forward=replace(request.forward, sample_count=sample_count))
 
     reply = runner.run_request(request)
 
     sample_deviation = 0.9 * 0.003 / 64**0.5 / compute_unit(0.003, 64)
-    context = ShareContext(0, 8 * 10**6, 2048 * 10**6, sample_deviation, min_member_count=5)
+    context = ShareContext(0, sample_count * 10**6, floor_count * 10**6, sample_deviation, min_member_count=5)
     seeds = open_seed(reply.sealed_seed, core._private_key, StepKey(1, 0), context)
     update = np.frombuffer(reply.share, np.int32) + expand_mask(seeds.mask, model.parameter_count)
-    floor_deviation = sample_deviation * 2048**0.5
-    assert np.sqrt(np.mean(update.astype(float) ** 2)) == pytest.approx(0.3 * floor_deviation, rel=1e-3)
+    floor_deviation = sample_deviation * floor_count**0.5
+    assert np.sqrt(np.mean(update.astype(float) ** 2)) == pytest.approx(
+        expected_ratio * floor_deviation, rel=1e-3
+    )
 
 
 def test_rules_decide_on_the_update_with_noise_that_is_new_in_each_reply(model, runner):

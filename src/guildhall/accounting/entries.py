@@ -88,7 +88,7 @@ SKIP_REASONS = frozenset(
 )
 
 # With a guessed text and the model, these show whose update used that text. No settlement needs them.
-_UPDATE_COLUMNS = ("fingerprint", "update_norm", "trunk_norm", "skill_gains", "measurement")
+_UPDATE_COLUMNS = ("fingerprint", "update_norm", "trunk_norm", "label_product", "skill_gains", "measurement")
 
 
 def redact_entries(entries: Entries) -> Entries:

@@ -22,8 +22,10 @@ NOISE_LEVEL = 0.9
 # A floor is the noise of at least this many times its visit's samples. A member can subtract its own noise
 # from a sum, which is therefore at most the inverse of this.
 FLOOR_VISIT_COUNT = 8
-# The norm limit of a noisy update before its noise, relative to the norm of the noise at its floor.
+# The norm limit of a noisy update before its noise, relative to the norm of the noise at its floor, and to
+# that of its own noise. The second applies to small visits, whose few samples would each have a large part.
 MAX_SIGNAL_RATIO = 0.3
+MAX_OWN_SIGNAL_RATIO = 2
 MIN_SAMPLE_COUNT = 1024
 UNMEASURED_MIN_SAMPLE_COUNT = 2048
 # For adapters on more layers than by default. The input of the first layer is the token embeddings.

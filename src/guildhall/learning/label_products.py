@@ -133,7 +133,7 @@ def compute_limit_ratios(entries: Entries, control: ControlState, learning_rate:
     """Return each entry's norm limit, relative to that of an update without noise."""
     sample_counts, rows = np.unique(count_used_samples(entries).clip(1), return_inverse=True)
     ratios = [
-        compute_noisy_max_norm(learning_rate, 1, 1, count_floor_samples(control.manifest.model, count))
+        compute_noisy_max_norm(learning_rate, 1, 1, count, count_floor_samples(control.manifest.model, count))
         / compute_max_norm(control.policy, 1, 1, count)
         for count in sample_counts.tolist()
     ]

@@ -302,7 +302,9 @@ class ShareCollector:
         plan, floor_count = self._plan, count_floor_samples(self._control.manifest.model, pending.row_count)
         norm = min(
             compute_max_norm(self._control.policy, self._length, plan.batch_size, pending.row_count),
-            compute_noisy_max_norm(plan.learning_rate, self._length, plan.batch_size, floor_count),
+            compute_noisy_max_norm(
+                plan.learning_rate, self._length, plan.batch_size, pending.row_count, floor_count
+            ),
         )
         return self._get_discount_factor(pending) * norm / self._unit + math.sqrt(self._length) / 2
 

@@ -31,9 +31,10 @@ from guildhall.protection.shares import compute_unit
 Vector64 = NDArray[np.float64]
 # The variance per element of a whole batch's noise, relative to the squared learning rate.
 NOISE_VARIANCE = 0.81
-# A floor has the noise of this many visits, and an update is limited to this fraction of that noise's norm.
+# A floor has the noise of this many visits. An update is limited relative to that noise, and to its own.
 FLOOR_VISIT_COUNT = 8
 MAX_SIGNAL_RATIO = 0.3
+MAX_OWN_SIGNAL_RATIO = 2
 
 
 class Baseline(Protocol):
@@ -76,10 +77,9 @@ class OptimizerStep:
         max_norm = self._policy.clip_factor * self._policy.learning_rate
         max_norm *= math.sqrt(len(update) * sample_count / batch_size)
         if floor_count:
-            floor_norm = self._learning_rate * math.sqrt(
-                NOISE_VARIANCE * len(update) * floor_count / batch_size
-            )
-            max_norm = min(max_norm, MAX_SIGNAL_RATIO * floor_norm)
+            sample_norm = self._learning_rate * math.sqrt(NOISE_VARIANCE * len(update) / batch_size)
+            max_norm = min(max_norm, MAX_SIGNAL_RATIO * sample_norm * math.sqrt(floor_count))
+            max_norm = min(max_norm, MAX_OWN_SIGNAL_RATIO * sample_norm * math.sqrt(sample_count))
         if (norm := float(np.linalg.norm(update))) > max_norm:
             update *= max_norm / norm
         return update * (1 - discount / 1000)
