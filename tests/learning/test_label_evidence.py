@@ -39,6 +39,11 @@ def test_controls_are_clipped_at_the_norm_limit_of_each_member():
     assert compute_fractions(entries) == pytest.approx([1, 1, 0], abs=0.05)
 
 
+def test_large_visit_of_wrong_labels_is_expected_to_be_clipped_more():
+    entries = collect_evidence(label_product=[0.6 * RANDOM_LEVEL, TRUE_LEVEL], sample_count=256, score=0)
+    assert compute_fractions(entries) == pytest.approx([1, 0], abs=0.05)
+
+
 def test_controls_without_a_gap_give_almost_no_evidence():
     entries = collect_evidence(levels=(TRUE_LEVEL, TRUE_LEVEL), label_product=[RANDOM_LEVEL])
     assert entries["label_weight"].sum() < UNIT
@@ -56,7 +61,7 @@ def test_labels_that_score_far_above_random_ones_are_not_wrong(discount):
 
 
 def test_noise_lowers_the_weight_and_a_large_visit_has_a_bounded_one():
-    columns = {"label_product": [0] * 3, "has_noise": [0, 1, 0], "sample_count": [10, 10, 4096]}
+    columns = {"label_product": [0] * 3, "has_noise": [0, 1, 0], "sample_count": [10, 10, 40]}
     weights = collect_evidence(levels=(0, 800), **columns)["label_weight"][-1]
     assert 0 < weights[1] < weights[0] / 2
     assert weights[2] == MAX_LABEL_SAMPLES * UNIT

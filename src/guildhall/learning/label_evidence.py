@@ -15,6 +15,10 @@ from guildhall.learning.sampling import Floats
 # The controls' means and variances cover this many of the latest pairs, and are unused below the minimum.
 CONTROL_PAIR_COUNT = 24
 MIN_CONTROL_PAIR_COUNT = 8
+# The gradients of wrong labels share a direction, which has half of the squared norm of this many samples. A
+# large visit is therefore clipped more than a control. The maximum bounds the error of that estimate.
+ALIGNED_SAMPLE_COUNT = 128
+MAX_ALIGNED_SAMPLE_COUNT = 256
 # Bounds the fraction of wrong labels that one visit can show, in either direction.
 MAX_FRACTION = 3
 # Labels that the model has never learned have the product of wrong ones, but score higher. They count as
@@ -40,7 +44,8 @@ class LabelTester:
         if len(self._controls) < MIN_CONTROL_PAIR_COUNT or not is_applied.any():
             return
         applied = entries[is_applied]
-        means, variances = self._summarize_controls(limit_ratios[is_applied])
+        sample_counts = count_used_samples(applied).clip(1)
+        means, variances = self._summarize_controls(limit_ratios[is_applied], sample_counts)
         # An underconfident model has a negative level, above which would be any data that it does not know.
         true_levels = means[0].clip(0)
         gaps = (means[1] - true_levels).clip(1)
@@ -51,7 +56,6 @@ class LabelTester:
             1, (gaps - gap_errors - 1).clip(0) ** 2 / (variances[0] + noise_variances + 1)
         )
         members = self._read_members(applied["member_index"])
-        sample_counts = count_used_samples(applied).clip(1)
         counts = sample_counts.clip(max=MAX_LABEL_SAMPLES)
         scores = applied["score"] / sample_counts / (1 - applied["discount"] / DISCOUNT_SCALE)
         excesses = ((scores - means[2]) / (np.sqrt(variances[2]) + 1)).clip(-MAX_FRACTION, MAX_FRACTION)
@@ -87,12 +91,18 @@ class LabelTester:
             entries[name][is_written] = self._members[name][indexes]
             self._members[name][indexes] = 0
 
-    def _summarize_controls(self, limit_ratios: Floats) -> tuple[Floats, Floats]:
-        """Return the means and variances of the first three fields of the controls, clipped at each limit."""
+    def _summarize_controls(
+        self, limit_ratios: Floats, sample_counts: NDArray[np.uint16]
+    ) -> tuple[Floats, Floats]:
+        """Return the means and variances of the controls' products and score, clipped like each visit."""
         controls = np.transpose(self._controls)[:, None]
-        ratios, rows = np.unique(limit_ratios, return_inverse=True)
-        values = controls[:3] / np.maximum(1, controls[[3, 4, 4]] / ratios[:, None])
-        return values.mean(2)[:, rows], CONTROL_SAMPLE_COUNT * values.var(2, ddof=1)[:, rows]
+        growths = (ALIGNED_SAMPLE_COUNT + sample_counts.clip(max=MAX_ALIGNED_SAMPLE_COUNT)) / (
+            ALIGNED_SAMPLE_COUNT + CONTROL_SAMPLE_COUNT
+        )
+        random_limits = limit_ratios / np.sqrt(growths)
+        limits = np.stack([limit_ratios, random_limits, random_limits])[:, :, None]
+        values = controls[:3] / np.maximum(1, controls[[3, 4, 4]] / limits)
+        return values.mean(2), CONTROL_SAMPLE_COUNT * values.var(2, ddof=1)
 
     def _read_members(self, indexes: IntArray) -> NDArray[np.void]:
         if (missing_count := int(indexes.max(initial=0)) + 1 - len(self._members)) > 0:
