@@ -10,6 +10,9 @@ Rejected rows have their own count. As invalid rows, they would have had a file 
 
 **Rejected option.** A warning about `text_pair` or `labels` would have left the wrong rows in training. Such rows are invalid instead.
 
+**Review.** Many public datasets have a class index in `label` and its name in `label_text`. With the labels 1 to 5, each index matched the wrong label, so a row whose two columns name different labels is now invalid.
+Preferring the name would be a guess. In a CSV file, `[]` in `labels` counted as a label.
+
 **Cost.** An unlabelled file whose `labels` column means something else needs that column renamed. Indexes of JSON and Parquet files are rebuilt once after the upgrade.
 
 **Tests.** `tests/data/test_annotations.py`.

@@ -11,7 +11,9 @@ Scientific notation, `####` and error values are never a bank's reference, so bo
 zeros from the 16th on, a zero fraction, and thousands separators. A tenth of genuine 16-digit references end in a zero, so a plain refusal would make them impossible to record. The file reader refuses those forms unless
 an apostrophe precedes them, and the export writes that apostrophe, so that its own files read back. The check is not in `validate_reference`, because audits replay that on stored references.
 
-A lost leading zero, or a reference that became a date, cannot be recognized from the file. The manual says to format the column as text.
+Dates such as `Jan-27` and `3-Dec`, which a spreadsheet makes of `2027-01` and `12/3`, are suspicious in the same way.
+
+A lost leading zero, or a reference that became a date in digits, cannot be recognized from the file. The manual says to format the column as text.
 
 ## Transfer identifiers
 

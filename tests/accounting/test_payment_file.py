@@ -75,7 +75,10 @@ def export_payments(path, member_ids, reference=None):
 
 @pytest.mark.parametrize(
     "reference",
-    ["2.02701E+15", "2,02701E+15", "1E+15", "2027011500004470", "4471.0", "4,471,000", "####", "#NAME?"],
+    [
+        *("2.02701E+15", "2,02701E+15", "1E+15", "2.03E15", "2027011500004470", "4471.0", "4,471,000"),
+        *("4\u2019471\u2019000", "Jan-27", "3-Dec", "####", "#NAME?"),
+    ],
 )
 def test_damaged_reference_is_refused_unless_it_has_an_apostrophe(tmp_path, reference):
     path = export_payments(tmp_path / "paid.csv", ["north"], reference)

@@ -105,7 +105,9 @@ def test_list_with_one_label_is_that_label(tmp_path, suffix):
     ("columns", "name"),
     [
         ({"label": "1", "Text_Pair": "secret"}, "text_pair"),
+        ({"label": "1", "premise": "secret"}, "premise"),
         ({"labels": 0}, "labels"),
+        ({"label_name": "1"}, "label_name"),
         ({"accept": ["1"]}, "accept"),
     ],
 )
@@ -114,6 +116,21 @@ def test_column_that_changes_the_meaning_makes_its_row_invalid(tmp_path, suffix,
     with pytest.raises(InvalidInputError, match=f"has a value in the column '{name}'") as error:
         read_examples(path, CODE_SPEC)
     assert "secret" not in str(error.value)
+
+
+@pytest.mark.parametrize("suffix", SUFFIXES)
+def test_label_that_contradicts_its_name_is_invalid(tmp_path, suffix):
+    rows = [{"text": "review", "label": 2, "label_text": name} for name in ("2", "two stars", "")]
+    path = write_rows(tmp_path / f"rows{suffix}", rows)
+    assert read_examples(path, CODE_SPEC) == [Example("review", "code", "2")] * 3
+    with pytest.raises(InvalidInputError, match="label and label_text name different labels"):
+        read_examples(write_rows(path, [{"text": "review", "label": 2, "label_text": "3"}]), CODE_SPEC)
+
+
+@pytest.mark.parametrize("suffix", SUFFIXES)
+def test_empty_list_of_labels_is_unlabelled_text(tmp_path, suffix):
+    path = write_rows(tmp_path / f"rows{suffix}", [{"text": "review", "labels": []}])
+    assert read_examples(path, CODE_SPEC) == [Example("review", "text")]
 
 
 @pytest.mark.parametrize("suffix", SUFFIXES)

@@ -255,6 +255,15 @@ def test_later_header_names_the_columns_of_its_rows(tmp_path, later_rows, is_app
         "id,text,note\n1,first,\n2id,note,text\n3,secret,second\n",
         'id,text,note\n1,first,\n2,"cut off\nid,note,text\n3,secret,"second"\n4,secret,third\n',
         "id,text\n1,first\ntext,email\nsecond,secret\n",
+        # The second file has no text column.
+        "id,text\n1,first\nid,email\n2,secret\n",
+        "user_id,text,note\n1,first,\nuser_id,E-mail address (private),2nd phone\n2,secret,5\n",
+        "text,task\nfirst,\nemail,task\nsecret,\n",
+        # The first file has no final line break.
+        "text,email\nfirst,\nlast,a@example.orgemail,text\nsecret,second\n",
+        "email,text\n,first\n,The end.text,email\nsecond,secret\n",
+        # Two appended files have the same header.
+        "text,note\nfirst,\nemail,text\nsecret,second\nemail,text\nsecret,third\n",
     ],
 )
 def test_rows_after_a_header_that_cannot_be_applied_are_withheld(tmp_path, content):
@@ -269,6 +278,8 @@ def test_rows_after_a_header_that_cannot_be_applied_are_withheld(tmp_path, conte
     [
         ("type,text\ntext,hello\ntext,bye\n", ["hello", "bye"]),
         ("id,type,text\n1,text,hello\n", ["hello"]),
+        ("text,spam\nWin now,spam\n", ["Win now"]),
+        ("id\ttext\n1\tCall, text, or write\n", ["Call, text, or write"]),
         (
             'id,text,note\n1,"a, b\nid,note,text\nc",secret\n2,last,secret\n',
             ["a, b\nid,note,text\nc", "last"],
@@ -278,6 +289,20 @@ def test_rows_after_a_header_that_cannot_be_applied_are_withheld(tmp_path, conte
 def test_column_names_within_rows_are_no_header(tmp_path, content, expected):
     (path := tmp_path / "rows.csv").write_text(content)
     assert [each.text for each in read_examples(path, MASKED_SPEC)] == expected
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        ("id,text,note\n1,first,\n2,joined,secretid,text,note\n3,last,secret\n", ["first", "last"]),
+        ("text,note\nfirst,\nid,text,note\n2,last,secret\n", ["first", "last"]),
+        ("note,text\n,first\n,Send a box, label, or 2 bags\n,last\n", ["first", "last"]),
+        ("text\nCall, text, or write\nlast\n", ["Call, text, or write", "last"]),
+    ],
+)
+def test_rows_after_a_line_with_extra_cells_are_used(tmp_path, content, expected):
+    (path := tmp_path / "rows.tsv").write_text(content)
+    assert read_texts(path) == expected
 
 
 @pytest.mark.parametrize(

@@ -235,7 +235,11 @@ def test_removed_name_does_not_become_a_pattern(tmp_path, listed, removed, other
 
 @pytest.mark.parametrize("pattern", ["", "**/*.jsonl", "*/*.jsonl"])
 @pytest.mark.parametrize(
-    "name", ["#recycle", "@Recycle", "$RECYCLE.BIN", "#snapshot", "~snapshot", "@GMT-2026.01.05-10.00.00"]
+    "name",
+    [
+        *("#recycle", "@Recycle", "$RECYCLE.BIN", "RecycleBin", "Network Recycle Bin 1"),
+        *("#snapshot", "~snapshot", "@GMT-2026.01.05-10.00.00"),
+    ],
 )
 def test_file_that_a_file_server_moves_to_its_trash_is_removed(tmp_path, name, pattern):
     paths = write_examples(tmp_path / "first.jsonl", EXAMPLES[:1]), tmp_path / "share" / pattern

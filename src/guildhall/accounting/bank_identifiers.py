@@ -9,7 +9,12 @@ _HASH_LENGTH = 12
 # A rounded number in scientific notation, a column that was too narrow, or an error value such as #NAME?.
 _DAMAGED_PATTERN = re.compile(r"-?[0-9]([.,][0-9]+)?[Ee][+-][0-9]+|#+|#[A-Z/0]+[!?]|#N/A|Err:[0-9]{3}")
 # Spreadsheets keep 15 significant digits. A number format adds decimal places or thousands separators.
-_AMBIGUOUS_PATTERN = re.compile(r"[1-9][0-9]{14}0+|[0-9]+[.,]0{1,2}|[0-9]{1,3}([,. '][0-9]{3})+([.,]00)?")
+# A reference such as 2027-01 or 12/3 becomes a date.
+_MONTH = "(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"
+_AMBIGUOUS_PATTERN = re.compile(
+    r"[1-9][0-9]{14}0+|[0-9]+[.,]0{1,2}|[0-9]{1,3}([,.\s'\u2019][0-9]{3})+([.,]00)?|[0-9][.,][0-9]+[Ee][0-9]+"
+    rf"|[0-9]{{1,2}}-{_MONTH}(-[0-9]{{2}})?|{_MONTH}-[0-9]{{2}}"
+)
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 
 
@@ -29,7 +34,7 @@ def is_damaged_reference(reference: str) -> bool:
 
 
 def may_be_damaged_reference(reference: str) -> bool:
-    """Return whether a spreadsheet writes reference for some other text that it took for a number."""
+    """Return whether a spreadsheet writes reference for some other text that it took for a number or date."""
     return is_damaged_reference(reference) or _AMBIGUOUS_PATTERN.fullmatch(reference) is not None
 
 

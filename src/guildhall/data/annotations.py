@@ -54,5 +54,6 @@ def _require_complete_meaning(values: Values) -> None:
 
 def _has_content(value: object) -> bool:
     if isinstance(value, str):
-        return bool(value.strip())
+        # A CSV export has an empty list or object in this form.
+        return value.strip() not in ("", "[]", "{}")
     return value not in (None, [], ()) and not (isinstance(value, float) and math.isnan(value))

@@ -1,5 +1,6 @@
 """The one path from a data file, validation file or probe to tokens and label indexes."""
 
+import contextlib
 import functools
 import itertools
 import math
@@ -18,7 +19,7 @@ from guildhall.data.formats import parse_rows, read_chunks, read_layout, select_
 from guildhall.data.masking import add_masks
 from guildhall.data.names import NameIndex
 from guildhall.data.paths import require_data_files
-from guildhall.data.rows import Values
+from guildhall.data.rows import LABEL_SPELLING_NAMES, Values
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.data.version_4_tables import Version4TableParser
 from guildhall.errors import InvalidInputError
@@ -96,9 +97,23 @@ class ExampleParser:
                 return msgspec.structs.replace(document, lacks_default_label=True)
             if isinstance(label := columns.get("label"), (float, Decimal)):
                 self._labels[document.task_index].require_unambiguous_number(label)
+            for column_name in LABEL_SPELLING_NAMES:
+                if column_name in columns:
+                    self._require_same_label(document, columns, column_name)
             return document
         except InvalidInputError as error:
             return error
+
+    def _require_same_label(self, document: Document, columns: Values, column_name: str) -> None:
+        """Many datasets have a class index in label, and its name in column_name."""
+        label_index = document.label_index
+        with contextlib.suppress(InvalidInputError):
+            label_index = self._labels[document.task_index].find_index(_get_string(columns, column_name))
+        if label_index != document.label_index:
+            raise InvalidInputError(
+                f"label and {column_name} name different labels, so label may be a class index; put the "
+                f"label's name in 'label', or rename the column {column_name!r}"
+            )
 
     def resolve_example(self, example: Example) -> Document:
         """Raises InvalidInputError."""

@@ -22,6 +22,8 @@ DELIMITERS = ",;\t|"
 
 # Empty, or up to four words that begin with a letter.
 _NAME_PATTERN = re.compile(r"(?:[^\W\d][^\s@]*(?: [^\s@]+){0,3})?(?<![.!])")
+# No row has such a name as its value in that column.
+_ID_NAME_PATTERN = re.compile(r"(?:.*[ _.-])?(?:id|uuid)")
 _LINE_PATTERN = re.compile(rb"[^\r\n]*")
 
 
@@ -58,36 +60,49 @@ def find_later_headers(data: bytes, delimiter: str, header: Sequence[str]) -> li
     """Return the lines of data that look like a header other than header, even within a quoted cell."""
     current_names = normalize_names(header)
     known_names = {*current_names, *COLUMN_NAMES} - {""}
-    headers, text_lines = [], collections.defaultdict(list)
-    for start, line in _find_lines_with_names(data, known_names):
+    headers: list[Header] = []
+    # By name and index, the lines that have this one sign of a header. None stands for a row.
+    weak_headers: dict[tuple[str, int], dict[bytes, Header | None]] = collections.defaultdict(dict)
+    for start, line in _find_lines_with_names(data, known_names, current_names[0]):
+        # Another delimiter before a space is punctuation.
         readings = [
             (each, _parse_names([line], each, is_strict=False)[0])
             for each in dict.fromkeys(delimiter + DELIMITERS)
+            if each == delimiter or len(header) > 1 or f"{each} ".encode() not in line
         ]
         separator, cells = max(readings, key=lambda each: len(known_names & {*normalize_names(each[1])}))
         names = normalize_names(cells)
-        if (separator, names) == (delimiter, current_names):
+        if separator == delimiter and (names == current_names or _is_joined_header(names, current_names)):
             continue
         known_count = len(known_names.intersection(names))
         has_only_names = all(name in known_names or _NAME_PATTERN.fullmatch(name) for name in names)
+        own_names = {name for name, current in zip(names, current_names, strict=False) if name == current}
         candidate = Header(start, start + len(line), separator, (), _is_quoted(line))
         if has_only_names and 2 * known_count >= max(4, min(len(names), len(current_names))):
             with contextlib.suppress(InvalidInputError):
                 find_columns(cells)
                 candidate = candidate._replace(names=cells)
             headers.append(candidate)
-        elif 2 * known_count > max(2, len(current_names)):
-            # A header can continue the last line of a truncated file.
+        elif (
+            # A header can continue the last line of a file that is truncated or has no final line break.
+            2 * known_count > max(2, len(current_names))
+            or (
+                separator == delimiter and _has_extra_name(line, delimiter, names[len(header) :], known_names)
+            )
+            or any(map(_ID_NAME_PATTERN.fullmatch, own_names))
+        ):
             headers.append(candidate)
         elif "text" in names and (
             known_count > 1 or "label" not in current_names or len(cells) != len(header)
         ):
-            text_lines[names.index("text")].append(candidate if has_only_names else None)
-    # One shared name does not prove a header, and a column can have the value "text" in many rows.
+            weak_headers["text", names.index("text")].setdefault(line, candidate if has_only_names else None)
+        elif name := min(own_names & {"label", "task"}, default=None):
+            weak_headers[name, names.index(name)].setdefault(line, candidate if has_only_names else None)
+    # One shared name does not prove a header, and a column can have that value in many different rows.
     for name, index in find_columns(tuple(header)):
         if name in COLUMN_NAMES:
-            text_lines.pop(index, None)
-    headers += [lines[0] for lines in text_lines.values() if len(lines) == 1 and lines[0]]
+            weak_headers.pop(("text", index), None)
+    headers += [each for lines in weak_headers.values() if len(lines) == 1 for each in lines.values() if each]
     return sorted(headers)
 
 
@@ -99,14 +114,34 @@ def normalize_names(names: Sequence[str]) -> list[str]:
     return normalized
 
 
-def _find_lines_with_names(data: bytes, names: set[str]) -> Iterator[tuple[int, bytes]]:
+def _is_joined_header(names: list[str], header: list[str]) -> bool:
+    """Return whether names has too many cells, because header continues the last cell of a row."""
+    index = len(names) - len(header)
+    if index <= 0 or len(header) == 1 or names[index + 1 :] != header[1:]:
+        return False
+    # A name such as user_id belongs to another header.
+    return re.search(rf"[^ _-]{re.escape(header[0])}\Z", names[index]) is not None
+
+
+def _has_extra_name(line: bytes, delimiter: str, extra_names: list[str], known_names: set[str]) -> bool:
+    """After a delimiter and a space, a known name is a word of a text that lacks its quotes."""
+    line = line.lower().replace(b'"', b"")
+    return any(f"{delimiter}{name}".encode() in line for name in known_names.intersection(extra_names))
+
+
+def _find_lines_with_names(data: bytes, names: set[str], first_name: str) -> Iterator[tuple[int, bytes]]:
     """Yield the offset and content of each line in which a cell other than the first is one of names."""
     alternatives = b"|".join(re.escape(name.encode()) for name in sorted(names))
     pattern = re.compile(rb'[,;\t|][ "]*+(?:%b)[ "]*+[,;\t|\r\n]' % alternatives)
-    # The first cell counts only for "text".
-    first_pattern = re.compile(rb'text(?<![^\r\n"\xbf]text)[ "]*+[,;\t|]')
+    # The first cell counts only for two names, because a search for a literal is fast.
+    first_patterns = [
+        re.compile(rb'%b(?<![^\r\n"\xbf]%b)[ "]*+[,;\t|]' % (name, name))
+        for name in {b"text", re.escape(first_name.encode()) or b"text"}
+    ]
     lowercase_data, end = data.lower(), 0
-    offsets = (match.start() for each in (pattern, first_pattern) for match in each.finditer(lowercase_data))
+    offsets = (
+        match.start() for each in (pattern, *first_patterns) for match in each.finditer(lowercase_data)
+    )
     for offset in sorted(offsets):
         if offset >= end:
             start = max(data.rfind(b"\n", end, offset), data.rfind(b"\r", end, offset)) + 1

@@ -15,15 +15,16 @@ from guildhall.errors import InvalidInputError
 # Hidden files, Spark's _SUCCESS and _temporary, and the lock files of spreadsheets.
 _IGNORED_PREFIXES = (".", "_", "~$")
 # Where file servers keep deleted files, snapshots and earlier versions, in lower case.
-_TRASH_PREFIXES = ("@gmt-",)
+_TRASH_PREFIXES = ("@gmt-", "network recycle bin")
 _TRASH_NAMES = frozenset(
     (
-        *("#recycle", "#snapshot", "@eadir", "@sharesnap"),  # Synology
+        *("#recycle", "#snapshot", "@eadir", "@sharesnap", "@synologydrive"),  # Synology
         *("@recycle", "@recycle.bin", "@recently-snapshot"),  # QNAP
         *("$recycle.bin", "recycler", "recycle bin", "system volume information", "dfsrprivate"),  # Windows
         *("~snapshot", "~snapsht"),  # NetApp
         *("files_trashbin", "files_versions"),  # Nextcloud
-        *("trashbox", "network trash folder", "@snapshots", "lost+found"),
+        *("recyclebin", "recycle_bin", "recycle-bin", "recycle.bin"),  # Samba
+        *("trashbox", "network trash folder", "@snapshot", "@snapshots", "lost+found"),
     )
 )
 # In data_directory, an empty file for each path that has existed although its name could be a pattern.

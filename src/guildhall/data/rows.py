@@ -7,8 +7,20 @@ from guildhall.formats.indexes import READER_VERSION
 
 COLUMN_NAMES = ("text", "task", "label")
 # These never train, but they can change what a row means; see data/annotations.py.
-SECOND_TEXT_NAMES = ("text_pair", "text_b", "text2", "text_2", "sentence2", "hypothesis")
-OTHER_LABEL_NAMES = ("labels", "cats", "accept")
+SECOND_TEXT_NAMES = (
+    *("text_pair", "text-pair", "textpair", "pair_text", "text_b", "text2", "text_2"),
+    *("sentence2", "sentence_2", "sentence_b", "premise", "hypothesis"),
+)
+LABEL_SPELLING_NAMES = ("label_text", "label_name")
+OTHER_LABEL_NAMES = (
+    "labels",
+    "label_id",
+    "label_ids",
+    "label_names",
+    "cats",
+    "accept",
+    *LABEL_SPELLING_NAMES,
+)
 QUALIFIER_NAMES = ("answer", *SECOND_TEXT_NAMES, *OTHER_LABEL_NAMES)
 # A crash or an unfinished copy leaves such runs in place of parts of rows.
 NUL_RUN = b"\0" * 4
