@@ -161,12 +161,13 @@ def test_exactly_the_bulk_requests_outlast_the_servers_bulk_deadline(monkeypatch
     session = Mock(**{"send_request.side_effect": UnavailableError})
     monkeypatch.setattr("guildhall.client.FailoverSession", Mock(return_value=session))
     monkeypatch.setattr(Client, "create_ticket", Mock())
+    other_arguments = {"revenue_cents_by_month": {}, "earlier": None}
     for name, method in inspect.getmembers(Client([], "token", "ca.crt"), inspect.ismethod):
         if not name.startswith("_"):
             with contextlib.suppress(UnavailableError):
                 # 2027-01 is a valid month, identifier and path segment.
                 parameters = inspect.signature(method).parameters
-                method(*({} if each == "revenue_cents_by_month" else "2027-01" for each in parameters))
+                method(*(other_arguments.get(each, "2027-01") for each in parameters))
     bulk_routes = {
         (operation.method, operation.path)
         for operation in OPERATIONS

@@ -252,7 +252,7 @@ def test_files_with_members_data_are_private(cluster, clients, run_command, tmp_
         run_command("profile", "init", tmp_path / "profile.toml", "--token-file", token_file)
     finally:
         os.umask(previous_umask)
-    assert [path.stat().st_mode & 0o777 for path in tmp_path.iterdir()] == [0o600] * 5
+    assert [path.stat().st_mode & 0o777 for path in tmp_path.iterdir()] == [0o600] * 6
 
 
 def test_recorded_decimal_count_cannot_change(cluster, clients, run_command):
