@@ -12,6 +12,7 @@ Rejected rows have their own count. As invalid rows, they would have had a file 
 
 **Review.** Many public datasets have a class index in `label` and its name in `label_text`. With the labels 1 to 5, each index matched the wrong label, so a row whose two columns name different labels is now invalid.
 Preferring the name would be a guess. In a CSV file, `[]` in `labels` counted as a label.
+PyArrow keeps the class names when it partitions a table by `label`, so the number in a directory name is an index too.
 
 **Cost.** An unlabelled file whose `labels` column means something else needs that column renamed. Indexes of JSON and Parquet files are rebuilt once after the upgrade.
 

@@ -14,6 +14,9 @@
 
 A tensor outside the encoder's own top-level modules is taken for a task head and ignored. An export now copies the frozen weights from the trained model; it loaded them again, and so drew other random ones.
 
+**Review.** `save_pretrained` leaves an earlier `model.safetensors` beside new shards, and transformers then loads the earlier one. It also picks one of two tensors whose names differ only in the task model's prefix,
+and converts integer weights to floats. Its report mentions none of these, so a new model's file headers are checked for repeated and integer weights.
+
 **Rejected.** Stripping known prefixes: the list is open (`module.`, `model.`, `_orig_mod.`, `student.`), a file can hold two models, and the exported adapter would name a base model that transformers loads wrongly.
 Merging an adapter automatically: its base model is a second repository without a pinned revision.
 

@@ -60,6 +60,13 @@ def test_class_index_means_the_name_in_the_metadata(tmp_path, metadata, convert_
     assert [example.label for example in read_examples(path, CODE_SPEC)] == [*LABELS, ""]
 
 
+def test_class_index_in_a_directory_name_means_the_name_in_the_metadata(tmp_path):
+    rows = [{"text": "review", "label": index} for index in (-1, 2)]
+    table = pyarrow.Table.from_pylist(rows, metadata=describe_features(CLASS_LABEL))
+    pyarrow.parquet.write_to_dataset(table, tmp_path, partition_cols=["label"])
+    assert [example.label for example in read_examples(tmp_path, CODE_SPEC)] == ["", "10"]
+
+
 def test_index_stores_class_names(tmp_path):
     rows = [{"text": f"review {index}", "task": "stars", "label": 2 - index} for index in range(3)]
     metadata = describe_features({"_type": "ClassLabel", "names": ["3", "2", "1"]})

@@ -14,3 +14,11 @@ from tests.data.test_dialects import read_texts
 def test_row_that_is_cut_within_an_unquoted_text_is_left_out(tmp_path, content):
     (path := tmp_path / "rows.csv").write_text(content)
     assert read_texts(path) == ["first"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are a row whose note is 'text'")
+def test_appended_header_with_a_sentence_as_a_name_is_noticed(tmp_path):
+    (path := tmp_path / "rows.csv").write_text(
+        "text,note\nfirst,\nWhat is your email address?,text\nsecret,b\n"
+    )
+    assert "secret" not in read_texts(path)

@@ -83,6 +83,26 @@ def test_unusable_configuration_is_refused(spec, tmp_path, settings, message):
         build_model(spec)
 
 
+@pytest.mark.parametrize(
+    ("update", "message"),
+    [
+        (lambda tensors: tensors | {f"bert.{QUERY_NAME}": torch.ones(16, 16)}, "query.weight'. twice"),
+        (lambda tensors: tensors | {QUERY_NAME: torch.ones(16, 16, dtype=torch.int8)}, "has integers"),
+    ],
+)
+def test_ambiguous_weight_is_refused(spec, tmp_path, update, message):
+    update_weights(tmp_path, update)
+    with pytest.raises(InvalidInputError, match=message):
+        build_new_model(spec)
+
+
+def test_shards_beside_an_earlier_weights_file_are_refused(spec, tmp_path):
+    model = transformers.AutoModel.from_config(transformers.AutoConfig.from_pretrained(tmp_path))
+    model.save_pretrained(tmp_path, max_shard_size="8KB")
+    with pytest.raises(InvalidInputError, match="beside an earlier model"):
+        build_new_model(spec)
+
+
 @pytest.mark.parametrize("file_name", ["config.json", "model.safetensors", "tokenizer.json"])
 def test_truncated_file_is_refused(spec, tmp_path, file_name):
     path = tmp_path / file_name

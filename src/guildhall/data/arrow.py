@@ -27,6 +27,8 @@ def read_class_names(stream: BinaryIO) -> dict[str, tuple[str, ...]]:
     with _convert_parquet_errors():
         schema = pyarrow.parquet.read_schema(stream)
     columns = {schema.names[index]: name for name, index in find_columns(tuple(schema.names))}
+    # The metadata also describes a column that partitioning has moved into a directory name.
+    columns |= {name: name for name in ("task", "label") if name not in columns.values()}
     metadata = schema.metadata or {}
     try:
         features = json.loads(metadata.get(b"huggingface", "{}")).get("info", {}).get("features") or {}

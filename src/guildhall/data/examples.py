@@ -88,6 +88,9 @@ class ExampleParser:
             return InvalidInputError(values)
         try:
             columns = {**layout.partition_values, **values}
+            for name in layout.class_names.keys() - values.keys():
+                if str(index := columns.get(name)).removeprefix("-").isdecimal():
+                    columns[name] = int(str(index))
             if self._reader_version >= 4:
                 apply_annotations(columns, layout.class_names)
             document = self.resolve_example(example := _create_example(columns))

@@ -4,6 +4,7 @@ Transformers only logs such differences. Loading tolerates them, because exports
 model must stay readable. See journal/bug-partial-checkpoints.md.
 """
 
+import collections
 import contextlib
 import json
 from collections.abc import Iterator
@@ -11,10 +12,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import safetensors
 import torch
 import transformers
 from huggingface_hub.errors import EntryNotFoundError
-from transformers.utils import ADAPTER_CONFIG_NAME, CONFIG_NAME, SAFE_WEIGHTS_NAME
+from transformers.utils import ADAPTER_CONFIG_NAME, CONFIG_NAME, SAFE_WEIGHTS_INDEX_NAME, SAFE_WEIGHTS_NAME
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.huggingface import fetch_file, find_local_file
@@ -99,6 +101,32 @@ def verify_files(spec: ModelSpec) -> None:
             )
         if (model_type := settings.get("model_type")) in REMOTE_KERNEL_MODEL_TYPES:
             raise _create_error(name, f"{model_type=} downloads kernels, and remote code is never run")
+
+
+def verify_tensors(spec: ModelSpec, prefix: str) -> None:
+    """Refuse loaded files with two values for a weight, or integers as one. prefix is the task model's."""
+    name, revision = _get_name(spec), spec.revision or None
+    weights_file, index_file = (
+        find_local_file(name, each, revision) for each in (SAFE_WEIGHTS_NAME, SAFE_WEIGHTS_INDEX_NAME)
+    )
+    tensor_counts: collections.Counter[str] = collections.Counter()
+    with _report_errors(name):
+        paths = [weights_file] if weights_file else []
+        if index_file and index_file.is_file():
+            shard_names = set(json.loads(index_file.read_bytes())["weight_map"].values())
+            paths += [index_file.with_name(each) for each in shard_names]
+        for path in filter(Path.is_file, set(paths)):
+            with safetensors.safe_open(path, "pt") as file:
+                for tensor in file.keys():  # noqa: SIM118
+                    tensor_counts[tensor.removeprefix(f"{prefix}.")] += 1
+                    if tensor.endswith(".weight") and file.get_slice(tensor).get_dtype()[0] in "IU":
+                        raise _create_error(name, f"{tensor=} has integers; use the unquantized model")
+    if names := sorted(tensor for tensor, count in tensor_counts.items() if count > 1):
+        raise _create_error(
+            name,
+            f"its files have the tensors {_format_names(names)} twice, as when shards are saved beside an "
+            f"earlier {SAFE_WEIGHTS_NAME}; save the intended model to a new directory",
+        )
 
 
 def load_checkpoint(spec: ModelSpec) -> Checkpoint:

@@ -27,7 +27,7 @@ try:
     import peft
     import transformers
 
-    from guildhall.models.checkpoint import Checkpoint, load_checkpoint, verify_files
+    from guildhall.models.checkpoint import Checkpoint, load_checkpoint, verify_files, verify_tensors
     from guildhall.models.modeling_guildhall import QUERY_AND_VALUE_NAMES, create_trunk
 except ImportError as error:
     raise ImportError(f"{error}; run pip install 'guildhall[huggingface]'") from error
@@ -133,6 +133,7 @@ def verify_pretrained_model(spec: ModelSpec, build_module: Callable[[], SplitMod
     checkpoint.verify_weights()
     if is_new:
         checkpoint.verify_architecture()
+        verify_tensors(spec, checkpoint.backbone.base_model_prefix)
         _verify_adapter_options(checkpoint.backbone, parse_options(spec, LoraOptions))
 
 
