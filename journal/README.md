@@ -12,6 +12,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Incentives](incentives.md) | Why random labels were paid after convergence, and the learning-rate decay against it |
 | [Convergence](convergence.md) | When training pauses by itself, and which version is the best |
 | [Resumption](resumption.md) | Resuming without a quorum, retrying failing members, and the end of group scheduling |
+| [Automatic quotas](automatic-quotas.md) | Growing a small cooperative's batch to the noise floor |
+| [Stopped training](stopped-training.md) | Reporting members and tasks that no longer train, and what the losses cannot show |
 | [Task rules](task-rules.md) | Omitting a task, exact totals, and why a total alone stalled training |
 | [Profile cost](profile-cost.md) | Fewer contributions for a member with many probe samples |
 | [Pay limits](pay-limits.md) | Discounts and the rate limit, their ablation, and what they cost honest members |

@@ -4,7 +4,7 @@
 
 One paid step could change a month's amounts by any amount, so two releases added rules on who may cause one: nine tenths of the
 active members, a majority in every step, a catch-up of nine times the missed steps, and a timeout of two month ends. They took
-about 330 lines in `progress.py` and `attendance.py`, and seven sentences of the manual that no operator could apply. Four known issues
+over half of the 403 lines of `progress.py` and `attendance.py`, and seven sentences of the manual that no operator could apply. Four known issues
 remained, and a failover, a slow custodian or new held-out samples still ran paid steps past them.
 
 A step now counts toward a settlement only as far as it applied samples, so it no longer matters who causes one.

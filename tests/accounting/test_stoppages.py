@@ -7,6 +7,7 @@ import pytest
 from guildhall.accounting import events
 from guildhall.accounting.entries import Reason, Status, decode_entries, encode_entries
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.profiles import DenyAll, ExcludeTask
 from guildhall.accounting.stoppages import count_stopped_members, list_stopped_tasks
 from tests.accounting.test_absences import set_reasons, train_steps
 from tests.accounting.test_progress import Run
@@ -58,16 +59,26 @@ def compute_rising_loss(version):
         (compute_learned_loss, compute_learned_loss, 800, ()),
         (lambda version: 0.69 + version / 10**5, compute_learned_loss, 190, ()),
         (lambda version: 0.69 + version / 10**5, compute_learned_loss, 210, ("first",)),
-        (compute_learned_loss, compute_rising_loss, 800, ("second",)),
-        (compute_rising_loss, compute_rising_loss, 800, ()),
+        (compute_learned_loss, compute_rising_loss, 1500, ()),
         (lambda version: 0.0, compute_learned_loss, 800, ()),
     ],
-    ids=["learned", "too early", "never learned", "forgotten", "all overfit", "no held-out samples"],
+    ids=["learned", "too early", "never learned", "overfitted", "no held-out samples"],
 )
-def test_task_is_stopped_if_it_was_never_learned_or_worsens_alone(
-    first_curve, second_curve, version, expected_tasks
-):
+def test_task_is_stopped_if_it_was_never_learned(first_curve, second_curve, version, expected_tasks):
     run = Run()
     run.append_changes(events.PolicyChanged(TrainingPolicy(pause_on_convergence=False)))
     run.train_until(version, first_curve, second_curve)
-    assert list_stopped_tasks(run.progress, run.control) == expected_tasks
+    assert list_stopped_tasks(run.progress, run.control, run.version) == expected_tasks
+
+
+def test_task_is_stopped_once_every_training_member_excludes_it():
+    run, results = Run(), []
+    member_ids = list(run.control.members)
+    set_reasons(run, Reason.ABSENT, 1, len(member_ids))
+    for member_id in member_ids[1:-1]:
+        run.append_changes(events.ProfileEdited(member_id, 1, (DenyAll(),)))
+    run.edit_profile(ExcludeTask("second"))
+    for version in 99, 100:
+        run.train_until(version, compute_learned_loss, compute_learned_loss)
+        results.append(list_stopped_tasks(run.progress, run.control, run.version))
+    assert results == [(), ("second",)]

@@ -1,40 +1,42 @@
 """Which members and tasks have stopped training, although steps may still commit. No I/O."""
 
-import statistics
-
 from guildhall.accounting.absences import list_stopped_members
-from guildhall.accounting.best_version import LOSS_OFFSET, compute_untrained_losses
+from guildhall.accounting.best_version import compute_untrained_losses
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.convergence import MIN_PLATEAU_STEP_COUNT, PROOF_LOSS_RATIO
+from guildhall.accounting.profiles import DenyAll, get_omitted_task_names
 from guildhall.accounting.progress import Progress
-
-# A task is being forgotten if its loss has risen from the best version's by this factor more than the median
-# task's has. Overfitting raises all losses. See journal/stopped-training.md.
-MAX_RELATIVE_RISE = 1.5
 
 
 def count_stopped_members(progress: Progress, model_version: int) -> int:
     """Count those of which many consecutive steps have skipped the visit or vetoed the update."""
-    tables = progress.absences, progress.veto_runs
-    return len(set[int]().union(*(list_stopped_members(table, model_version) for table in tables)))
+    return len(_list_stopped_indexes(progress, model_version))
 
 
-def list_stopped_tasks(progress: Progress, control: ControlState) -> tuple[str, ...]:
-    """Return the names of the tasks that the model has not learned, or is forgetting.
+def list_stopped_tasks(progress: Progress, control: ControlState, model_version: int) -> tuple[str, ...]:
+    """Return the names of the tasks that the model has never learned, or that no training member allows.
 
-    The ledger does not know a member's tasks, so this follows from the held-out losses. control is committed.
+    The ledger does not know a member's tasks, and the losses do not show when a learned task loses its data.
+    See journal/stopped-training.md. control is the one that the step before model_version pinned.
     """
-    convergence, best, model = progress.convergence, progress.best, control.manifest.model
-    if not (convergence and best):
-        return ()
-    if convergence.latest_version - control.first_model_version < MIN_PLATEAU_STEP_COUNT:
-        return ()
-    losses = convergence.losses
-    rises = [(new + LOSS_OFFSET) / (old + LOSS_OFFSET) for old, new in zip(best.losses, losses, strict=True)]
-    max_rise = MAX_RELATIVE_RISE * max(1, statistics.median_low(rises))
-    rows = zip(model.tasks, losses, best.losses, compute_untrained_losses(model), rises, strict=True)
-    return tuple(
-        task.name
-        for task, loss, best_loss, untrained_loss, rise in rows
-        if min(loss, best_loss) > PROOF_LOSS_RATIO * untrained_loss or rise > max_rise
-    )
+    model, stopped_indexes = control.manifest.model, _list_stopped_indexes(progress, model_version)
+    names = {task.name for task in model.tasks}
+    for member in control.list_enrolled_members():
+        if not names:
+            break
+        if member.index not in stopped_indexes and DenyAll() not in member.profile.rules:
+            names &= get_omitted_task_names(member.profile.rules)
+    convergence, best = progress.convergence, progress.best
+    if convergence and best and model_version - control.first_model_version >= MIN_PLATEAU_STEP_COUNT:
+        rows = zip(model.tasks, convergence.losses, best.losses, compute_untrained_losses(model), strict=True)
+        names.update(
+            task.name
+            for task, loss, best_loss, untrained_loss in rows
+            if min(loss, best_loss) > PROOF_LOSS_RATIO * untrained_loss
+        )
+    return tuple(task.name for task in model.tasks if task.name in names) if model_version else ()
+
+
+def _list_stopped_indexes(progress: Progress, model_version: int) -> set[int]:
+    absent_indexes = list_stopped_members(progress.absences, model_version)
+    return absent_indexes | list_stopped_members(progress.veto_runs, model_version)

@@ -138,8 +138,9 @@ class Orchestrator:
         pause_reason = self._runner.get_pause_reason(now) if self._runner else None
         stopped_count, stopped_tasks = 0, tuple[str, ...]()
         if committed := self._runner and self._runner.committed:
-            stopped_count = count_stopped_members(committed.progress, committed.head.model_version)
-            stopped_tasks = list_stopped_tasks(committed.progress, committed.state.control)
+            progress, version = committed.progress, committed.head.model_version
+            stopped_count = count_stopped_members(progress, version)
+            stopped_tasks = list_stopped_tasks(progress, committed.state.control, version)
         return LeaderStatus(
             stopped_member_count=stopped_count,
             stopped_tasks=stopped_tasks,

@@ -148,7 +148,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     small_group_count: int = 0
     # The members without an applied update in at least 100 steps, except those that chose deny_all.
     stopped_member_count: int = 0
-    # The tasks that the model has not learned or is forgetting, by their held-out losses.
+    # The tasks that the model has never learned, or that every training member excludes.
     stopped_tasks: tuple[str, ...] = ()
 
 
