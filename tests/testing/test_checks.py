@@ -225,6 +225,11 @@ def swap_two_scores(run):
 
 
 @expect_detection("recomputation")
+def raise_a_label_product(run):
+    run.entries["label_product"][run.list_applied_indexes()[0]] += 1000
+
+
+@expect_detection("recomputation")
 def apply_update_that_a_rule_rejects(run):
     skills = [task.name for task in run.ledger.creation.manifest.model.tasks]
     for index in run.list_applied_indexes():
