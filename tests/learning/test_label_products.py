@@ -10,7 +10,7 @@ from guildhall.data.synthetic import create_validation_set
 from guildhall.learning import label_products as labels
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.traversal import run_visit
-from guildhall.learning.update import build_update
+from guildhall.learning.update import build_update, compute_scale
 from guildhall.models.factory import build_model
 from tests.support.architectures import create_convolutional_model
 from tests.support.masked_tokens import MASKED_SPEC
@@ -66,6 +66,21 @@ def test_control_rows_come_from_the_tasks_that_the_model_has_learned():
     losses = np.where(pool.tasks == 3, 0.1, 2.0)
     batch = labels.choose_control_rows(model, pool, pool, losses, None, seed=0)
     assert batch.tasks.tolist() == [3] * labels.CONTROL_SAMPLE_COUNT
+
+
+@pytest.mark.parametrize("dropout", [0.0, 0.3])
+def test_control_with_true_labels_has_the_product_of_a_visit(dropout):
+    model = build_model(create_small_spec(dropout=dropout))
+    weights, batch = model.initial_weights, create_validation_set(model.spec, 0, labels.CONTROL_SAMPLE_COUNT)
+    moment = np.ones(model.parameter_count, np.float32)
+    scale = compute_scale(RATES.policy, moment)
+    update = build_update(
+        run_visit(model, weights, batch, 7), scale, *RATES[:2], len(batch), RATES.batch_size
+    )
+    controls = labels.run_control_visits(model, weights, moment, RATES, batch, moment, 7)
+    assert controls.true_product == pytest.approx(
+        create_direction(model, scale) @ update / len(batch), rel=1e-3
+    )
 
 
 def test_diverged_model_has_no_controls():

@@ -115,7 +115,7 @@ def run_control_visits(
     random_batch = replace(
         batch, labels=generator.integers(count_labels(model.spec)[batch.tasks], dtype=np.int32)
     )
-    updates = [run_visit(model, weights, each, seed) for each in (batch, random_batch)]
+    updates = [_compute_gradient(model, weights, each, seed) for each in (batch, random_batch)]
     builder = UpdateBuilder(scale, *rates)
     try:
         norms = [builder.scale_gradient(update, CONTROL_SAMPLE_COUNT).total for update in updates]
@@ -127,6 +127,13 @@ def run_control_visits(
     max_norm = compute_max_norm(rates.policy, len(weights), rates.batch_size, CONTROL_SAMPLE_COUNT)
     values = np.append(values / CONTROL_SAMPLE_COUNT, np.divide(norms, max_norm))
     return LabelControls(*values.tolist()) if np.isfinite(values).all() else None
+
+
+def _compute_gradient(model: FlatModel, weights: Vector, batch: Batch, seed: int) -> Vector:
+    """Without dropout, the evaluation's pass gives the gradient of a visit, so a worker compiles no other."""
+    if model.dropped_value_count:
+        return run_visit(model, weights, batch, seed)
+    return len(batch) * LossEvaluator(model, batch).compute_gradient(weights)[1]
 
 
 def compute_limit_ratios(entries: Entries, control: ControlState, learning_rate: float) -> Floats:

@@ -20,7 +20,8 @@ def warm_up_model(model: FlatModel) -> None:
     backend = get_backend(model)
     backend.prepare_evaluation()
     backend.prepare_trunk()
-    backend.prepare_visit()
+    if model.dropped_value_count:
+        backend.prepare_visit()
     select_label_parameters(model)
     samples = create_validation_set(model.spec, 0, SAMPLE_COUNT)
     weights = model.initial_weights.copy()
