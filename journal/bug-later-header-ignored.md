@@ -13,6 +13,8 @@ One shared name now counts only in an ignored column that has this value once.
 **Review.** Three more concatenations still leaked: a second file without `text`, as in `id,email`; a header that `cat` had joined to a last line without a line break; and two appended files with the same header,
 whose shared name then occurred twice. An ID column that has its own name as a value, or a known name beyond the last column, now marks a possible header, and equal lines count once.
 The same header joined to a row costs only that row. Any column's own name cannot be the sign, because a column `spam` has the value `spam`. A header whose only known name is `text`, beside names that read like sentences, still passes for a row.
+One text that listed `text, label` stopped a clean TSV file of 3,794 paragraphs, because the line was also read with commas. In a line with the cells of a row, another delimiter now counts only if names alone follow it.
+A short file without labels was also skipped as a title when a file with labels followed it. A first line whose names all recur in that header is now a header itself.
 
 **Cost.** The search reads about 70 MB per second in the process that divides the file.
 

@@ -278,6 +278,8 @@ def test_rows_after_a_header_that_cannot_be_applied_are_withheld(tmp_path, conte
     [
         ("type,text\ntext,hello\ntext,bye\n", ["hello", "bye"]),
         ("id,type,text\n1,text,hello\n", ["hello"]),
+        ("label\ttext\n\tFix the box, text, label, and task\n", ["Fix the box, text, label, and task"]),
+        ("text\tlabel\nI sent id,text,label,task\t\n", ["I sent id,text,label,task"]),
         ("text,spam\nWin now,spam\n", ["Win now"]),
         ("id\ttext\n1\tCall, text, or write\n", ["Call, text, or write"]),
         (
@@ -295,6 +297,7 @@ def test_column_names_within_rows_are_no_header(tmp_path, content, expected):
     ("content", "expected"),
     [
         ("id,text,note\n1,first,\n2,joined,secretid,text,note\n3,last,secret\n", ["first", "last"]),
+        ("id,text\n1,first\nid,text,label\n2,last,\n", ["first", "last"]),
         ("text,note\nfirst,\nid,text,note\n2,last,secret\n", ["first", "last"]),
         ("note,text\n,first\n,Send a box, label, or 2 bags\n,last\n", ["first", "last"]),
         ("text\nCall, text, or write\nlast\n", ["Call, text, or write", "last"]),

@@ -40,20 +40,28 @@ def find_header(data: bytes, delimiters: str) -> Header:
     """Return the header in data, the start of a file."""
     csv.field_size_limit(sys.maxsize)
     lines = data.splitlines(keepends=True)
-    for required_names in {"text", "label"}, {"text"}:
-        for index in range(min(len(lines), MAX_HEADER_LINE_NUMBER)):
-            for delimiter in delimiters:
-                names, line_count = _parse_names(lines[index : index + MAX_HEADER_LINE_NUMBER], delimiter)
-                if required_names <= set(map(normalize_column_name, names)):
-                    try:
-                        find_columns(names)
-                    except InvalidInputError as error:
-                        raise InvalidInputError(f"line {index + 1}: {error}") from None
-                    start, end = (sum(map(len, lines[:count])) for count in (index, index + line_count))
-                    return Header(start, end, delimiter, names, _is_quoted(data[start:end]))
-    raise InvalidInputError(
-        f"none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the column 'text'"
-    )
+    candidates = []
+    for index in range(min(len(lines), MAX_HEADER_LINE_NUMBER)):
+        for delimiter in delimiters:
+            names, line_count = _parse_names(lines[index : index + MAX_HEADER_LINE_NUMBER], delimiter)
+            if "text" in (name_set := set(map(normalize_column_name, names)) - {""}):
+                candidates.append((name_set, index, line_count, delimiter, names))
+        if candidates and "label" in candidates[-1][0]:
+            break
+    if not candidates:
+        raise InvalidInputError(
+            f"none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the column 'text'"
+        )
+    # A line without "label" before one with it is a title, unless it has other names of that header.
+    labelled = next((each for each in candidates if "label" in each[0]), candidates[0])
+    first = candidates[0]
+    _, index, line_count, delimiter, names = first if {"text"} < first[0] < labelled[0] else labelled
+    try:
+        find_columns(names)
+    except InvalidInputError as error:
+        raise InvalidInputError(f"line {index + 1}: {error}") from None
+    start, end = (sum(map(len, lines[:count])) for count in (index, index + line_count))
+    return Header(start, end, delimiter, names, _is_quoted(data[start:end]))
 
 
 def find_later_headers(data: bytes, delimiter: str, header: Sequence[str]) -> list[Header]:
@@ -64,12 +72,7 @@ def find_later_headers(data: bytes, delimiter: str, header: Sequence[str]) -> li
     # By name and index, the lines that have this one sign of a header. None stands for a row.
     weak_headers: dict[tuple[str, int], dict[bytes, Header | None]] = collections.defaultdict(dict)
     for start, line in _find_lines_with_names(data, known_names, current_names[0]):
-        # Another delimiter before a space is punctuation.
-        readings = [
-            (each, _parse_names([line], each, is_strict=False)[0])
-            for each in dict.fromkeys(delimiter + DELIMITERS)
-            if each == delimiter or len(header) > 1 or f"{each} ".encode() not in line
-        ]
+        readings = _list_readings(line, delimiter, len(header))
         separator, cells = max(readings, key=lambda each: len(known_names & {*normalize_names(each[1])}))
         names = normalize_names(cells)
         if separator == delimiter and (names == current_names or _is_joined_header(names, current_names)):
@@ -112,6 +115,23 @@ def normalize_names(names: Sequence[str]) -> list[str]:
     while normalized and not normalized[-1]:
         normalized.pop()
     return normalized
+
+
+def _list_readings(line: bytes, delimiter: str, column_count: int) -> list[tuple[str, tuple[str, ...]]]:
+    """Return each delimiter that line may have, with its cells."""
+    readings = [
+        (each, _parse_names([line], each, is_strict=False)[0])
+        for each in dict.fromkeys(delimiter + DELIMITERS)
+    ]
+    if len(readings[0][1]) != column_count:
+        return readings
+    # In a line with the cells of a row, another delimiter is punctuation unless only names follow it.
+    return [
+        (each, cells)
+        for each, cells in readings
+        if each == delimiter
+        or (f"{each} ".encode() not in line and all(map(_NAME_PATTERN.fullmatch, cells[1:])))
+    ]
 
 
 def _is_joined_header(names: list[str], header: list[str]) -> bool:
