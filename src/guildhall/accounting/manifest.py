@@ -66,6 +66,10 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     vocabulary_size: Annotated[int, Meta(ge=2)] = 8192
     sequence_length: Annotated[int, Meta(ge=1)] = 32
     seed: int = 0
+    # Only visits use it. 0.02 gains a point of accuracy on small datasets. It is off because memorized rows
+    # then keep a gradient, whose disclosure is unmeasured. Set it if all members consent to disclosure; see
+    # journal/label-smoothing.md. UNSET is 0.
+    label_smoothing: Annotated[float, Meta(ge=0, le=0.5)] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         if len(names := [task.name for task in self.tasks if task.is_masked]) > 1:

@@ -60,7 +60,9 @@ def get_min_sample_count(spec: ModelSpec) -> int:
         MINILM_NAME,
         _MINILM_OPTIONS,
     )
-    is_measured = (is_default_standin or is_default_minilm) and not spec.has_masked_task
+    is_measured = (is_default_standin or is_default_minilm) and not (
+        spec.has_masked_task or spec.label_smoothing
+    )
     return MIN_SAMPLE_COUNT if is_measured else UNMEASURED_MIN_SAMPLE_COUNT
 
 

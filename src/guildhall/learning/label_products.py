@@ -129,9 +129,13 @@ def run_control_visits(
     return LabelControls(*values.tolist()) if np.isfinite(values).all() else None
 
 
+def needs_visit_pass(model: FlatModel) -> bool:
+    """Otherwise the evaluation's pass gives the gradient of a visit, so a worker compiles no other."""
+    return bool(model.dropped_value_count or model.spec.label_smoothing)
+
+
 def _compute_gradient(model: FlatModel, weights: Vector, batch: Batch, seed: int) -> Vector:
-    """Without dropout, the evaluation's pass gives the gradient of a visit, so a worker compiles no other."""
-    if model.dropped_value_count:
+    if needs_visit_pass(model):
         return run_visit(model, weights, batch, seed)
     return len(batch) * LossEvaluator(model, batch).compute_gradient(weights)[1]
 

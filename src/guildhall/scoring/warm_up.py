@@ -3,7 +3,7 @@
 from guildhall.backends.selection import get_backend
 from guildhall.data.synthetic import create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.label_products import select_label_parameters
+from guildhall.learning.label_products import needs_visit_pass, select_label_parameters
 from guildhall.learning.skill_baseline import evaluate_probe
 from guildhall.learning.step_scoring import evaluate_part
 from guildhall.learning.traversal import sketch_validation_samples
@@ -20,7 +20,7 @@ def warm_up_model(model: FlatModel) -> None:
     backend = get_backend(model)
     backend.prepare_evaluation()
     backend.prepare_trunk()
-    if model.dropped_value_count:
+    if needs_visit_pass(model):
         backend.prepare_visit()
     select_label_parameters(model)
     samples = create_validation_set(model.spec, 0, SAMPLE_COUNT)

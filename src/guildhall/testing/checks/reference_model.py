@@ -96,7 +96,13 @@ class ReferenceModel:
     def _run_forward(self, batch: Batch, dropout_seed: int | None) -> torch.Tensor:
         tasks, labels = (torch.tensor(column, dtype=torch.int64) for column in (batch.tasks, batch.labels))
         log_probabilities = self._compute_log_probabilities(batch, dropout_seed)
-        return -log_probabilities[torch.arange(len(batch)), self._first_columns[tasks] + labels]
+        losses = -log_probabilities[torch.arange(len(batch)), self._first_columns[tasks] + labels]
+        if dropout_seed is None or not (smoothing := self._spec.label_smoothing):
+            return losses
+        task_means = torch.stack(
+            [part.mean(1) for part in log_probabilities.split(self._label_counts, dim=1)]
+        )
+        return (1 - smoothing) * losses - smoothing * task_means[tasks, torch.arange(len(batch))]
 
     def _compute_log_probabilities(self, batch: Batch, dropout_seed: int | None) -> torch.Tensor:
         """dropout_seed seeds the encoder and, plus 1, the trunk. None selects evaluation mode."""
