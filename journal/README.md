@@ -19,7 +19,9 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Pay limits](pay-limits.md) | Discounts and the rate limit, their ablation, and what they cost honest members |
 | [Strategies against the limits](strategies-against-the-limits.md) | Forged activations, collusion, reported digests, and what a lag costs |
 | [Pay with periods](period-pay.md) | Why early and long periods underpay, and the bounds on them |
-| [Sample inspection](sample-inspection.md) | Finding repeats and wrong labels from activations |
+| [Sample inspection](sample-inspection.md) | Finding repeats from activations, and the earlier test for wrong labels |
+| [Label test](label-test.md) | Finding wrong labels from one dot product, for protected members too |
+| [Label smoothing](label-smoothing.md) | What it gains, and why it is not the default |
 | [Protected contributions](protected-contributions.md) | Shares without a modulus, session keys, and scores from dot products |
 | [Sampled probe checks](sampled-probe-checks.md) | How a protected node checks the service's probe results with 4% of its CPU time |
 | [Fingerprints](fingerprints.md) | Detecting a dropped or doubled update without storing updates |

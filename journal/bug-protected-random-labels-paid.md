@@ -1,6 +1,6 @@
 # A protected member's random labels earn full pay after convergence
 
-**This bug is open. Found by** an independent reviewer (a model) of the [fix for protected newcomers](bug-protected-newcomer-discounted.md), which caused it.
+**Found by** an independent reviewer (a model) of the [fix for protected newcomers](bug-protected-newcomer-discounted.md), which caused it.
 The manual of release 0.3.0 already listed a protected member's wrong labels under "What still pays undeservedly", but its norm discount happened to limit their pay.
 
 **Symptom.** Once the model has converged, a protected member with random labels has up to 120% of an honest member's value per sample, which is the rate limit. With the samples counted as in 0.3.0, it has 5 or 6%.
@@ -33,6 +33,6 @@ Two rules would need new columns, and the simulations refute both. Random labels
 **Decision.** We kept the fix. Release 0.3.0 limited this pay only by also not paying honest members with new or more data. The operator can lower a member's pay in a settlement, but cannot raise it.
 A modified node can avoid the discount in either release by shrinking its own update.
 
-**Not tried.** An unmodified node could report how many of its labels the model predicts. That would change the protocol, and disclose another number about each visit.
+**Fix.** The [label test](label-test.md) reads one more dot product of the update, which works on shares.
 
-**Test.** `test_random_labels_of_a_protected_member_lower_its_paid_samples` is expected to fail.
+**Tests.** `test_only_wrong_labels_of_protected_members_are_discounted` and `test_wrong_labels_of_a_protected_member_lower_its_paid_samples`.

@@ -1,6 +1,6 @@
 # A very small validation pool discounts correct labels
 
-**This bug is open. Found by** a developer who checked the fault tests (a model).
+**Found by** a developer who checked the fault tests (a model).
 
 **Symptom.** With the fault tests' pool of 64 samples for 32 labels, honest members with small quotas were discounted for wrong labels. In three cluster runs of about 250 steps with 8 members, 3 of 24 were, by up to 99% and for up to 27 steps.
 In the same runs of release 0.3.0, 3 of 24 were, by up to 37%. Two runs of 400 steps with quotas of 2 to 14 and pools of 2,000 and 4,096 examples had no discount.
@@ -19,4 +19,6 @@ The experiments' trainer ran 8 seeds of 8 honest members with quotas of 2 to 12,
 
 **Attempt.** The last row removes the symptom, but was not kept. Wrong labels would then define the means of a task that few members hold, and its effect on the tests for wrong labels and validation texts was not measured.
 
-**Test.** `test_correct_labels_are_not_discounted_with_a_pool_of_64_samples` is expected to fail. With 4,096 samples, its conditions hold.
+**Fix.** The [label test](label-test.md) uses no class means. Its control visits use pool rows, on which the model never trains, so they resemble any member's new rows.
+
+**Test.** `test_correct_labels_are_not_discounted_with_a_pool_of_64_samples`.
