@@ -100,7 +100,7 @@ class ReferenceModel:
         if dropout_seed is None or not (smoothing := self._spec.label_smoothing):
             return losses
         task_means = torch.stack(
-            [part.mean(1) for part in log_probabilities.split(self._label_counts, dim=1)]
+            [part.mean(1) for part in torch.split(log_probabilities, self._label_counts, dim=1)]
         )
         return (1 - smoothing) * losses - smoothing * task_means[tasks, torch.arange(len(batch))]
 
