@@ -23,7 +23,7 @@ def compute_relative_pay(*months, **options):
 
 
 def test_learning_month_pays_by_score_beyond_the_tolerance():
-    month = [create_step([1000] * 7 + [0, 500, 90_000, -300])]
+    month = [create_step([1000] * 7 + [0, 400, 90_000, -300])]
     assert compute_relative_pay(month) == [100] * 7 + [0, 50, 120, 0]
     assert list(settle_months(month).excess_scores) == [MEMBER_IDS[9]]
 
@@ -39,6 +39,13 @@ def test_noise_does_not_separate_equal_members(offset, first_quota):
 def test_two_rates_that_coincide_by_chance_do_not_make_the_third_an_outlier():
     month = [create_step([3000, -3000, -200]), create_step([-2800, 3200, -200])] * 50
     assert compute_relative_pay(month) == [100, 100, 100]
+
+
+def test_members_whose_rates_swap_order_move_no_share():
+    amounts = [
+        compute_relative_pay([create_step([9500, rate, 400, 100], [32, 10, 10, 10])]) for rate in (9499, 9501)
+    ]
+    assert amounts[0] == amounts[1]
 
 
 def test_useless_member_among_three_earns_nothing():

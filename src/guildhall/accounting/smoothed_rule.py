@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from fractions import Fraction
 
 from guildhall.accounting.month_totals import MonthTotals
-from guildhall.accounting.month_values import MonthValues, value_rate
+from guildhall.accounting.month_values import MIN_SCALE_DEVIATIONS, MonthValues, value_rate
 from guildhall.accounting.weighted_totals import FULL_STEP_WEIGHT, MemberTotals
 
 # A month counts this many times, less the sizes of the later months.
@@ -84,14 +84,13 @@ def _value_month(
     votes = {member_id: member.applied for member_id, member in members.items()}
     mean_rate = PRECISION * totals.cooperative.score // sum(votes.values())
     rates = {key: mean_rate + PRECISION * each.excess_score // each.applied for key, each in members.items()}
-    median_rate, median_votes = _compute_band_mean(rates, votes, first_tenth=4)
-    # The members that form the median deviate little by definition, so they say nothing about the noise.
-    band_size = sum(median_votes.values())
-    other_votes = {key: vote * (band_size - median_votes[key]) for key, vote in votes.items()}
-    deviations = {member_id: abs(rate - median_rate) for member_id, rate in rates.items()}
-    # The lower band ignores the outlier among three members.
-    tolerance, _ = _compute_band_mean(deviations, other_votes, first_tenth=3)
-    tolerance = max(tolerance, _estimate_noise(members, votes, totals.cooperative.weight))
+    median_rate = _compute_band_mean(rates, votes)
+    tolerance = max(
+        _compute_median_deviation(rates, median_rate, votes),
+        _estimate_noise(members, votes, totals.cooperative.weight),
+        # Honest data on other tasks differs by this much, and a larger tolerance would widen the scale.
+        abs(median_rate) // MIN_SCALE_DEVIATIONS,
+    )
     novelty_factors = _compute_novelty_factors(members, votes)
     values, limited_values = {}, {}
     for member_id, member in members.items():
@@ -108,13 +107,20 @@ def _value_month(
     )
 
 
+def _compute_median_deviation(rates: Mapping[str, int], median_rate: int, votes: Mapping[str, int]) -> int:
+    """A large member sets the median, so its votes are limited to a quarter of the others'."""
+    total = sum(votes.values())
+    limited_votes = {member_id: min(4 * vote, total - vote) for member_id, vote in votes.items()}
+    return _compute_band_mean({key: abs(rate - median_rate) for key, rate in rates.items()}, limited_votes)
+
+
 def _estimate_noise(members: Mapping[str, MemberTotals], votes: Mapping[str, int], weight: int) -> int:
     """Return the difference of a rate that chance explains. A few members' rates alone can coincide."""
     spreads = {
         member_id: PRECISION * (member.absolute_excess - abs(member.excess_score)) // member.applied
         for member_id, member in members.items()
     }
-    spread, _ = _compute_band_mean(spreads, votes, first_tenth=4)
+    spread = _compute_band_mean(spreads, votes)
     root_of_weight = math.isqrt(FULL_STEP_WEIGHT * max(FULL_STEP_WEIGHT, weight))
     return NOISE_ERROR_COUNT * FULL_STEP_WEIGHT * spread // root_of_weight
 
@@ -125,24 +131,19 @@ def _compute_novelty_factors(
     """Rows that the model has memorized have almost no gradient, whether or not their node is protected."""
     norms = {key: PRECISION * member.relative_norm // member.applied for key, member in members.items()}
     # Newcomers have about five times the founders' norm, and can be the majority.
-    min_norm = MIN_NORM_FRACTION * _compute_band_mean(norms, votes, first_tenth=1)[0]
+    min_norm = MIN_NORM_FRACTION * _compute_band_mean(norms, votes, first_tenth=1)
     return {
         member_id: (norm / min_norm) ** 2 if norm < min_norm else Fraction(1)
         for member_id, norm in norms.items()
     }
 
 
-def _compute_band_mean(
-    values: Mapping[str, int], votes: Mapping[str, int], first_tenth: int
-) -> tuple[int, dict[str, int]]:
-    """Return the mean value of two tenths of the ordered votes, and ten times each member's votes in them.
-
-    One vote can move an ordinary median from one member's value to the next. Ties order by member_id.
-    """
+def _compute_band_mean(values: Mapping[str, int], votes: Mapping[str, int], first_tenth: int = 4) -> int:
+    """Return the mean value of two tenths of the ordered votes. One vote can make a plain median jump."""
     total = sum(votes.values())
     band_start, band_end = first_tenth * total, (first_tenth + 2) * total
-    band_votes, end = {}, 0
-    for member_id in sorted(sorted(values), key=values.__getitem__):
+    value_sum = end = 0
+    for member_id in sorted(values, key=values.__getitem__):
         start, end = end, end + 10 * votes[member_id]
-        band_votes[member_id] = max(0, min(end, band_end) - max(start, band_start))
-    return sum(values[key] * vote for key, vote in band_votes.items()) // (2 * total or 1), band_votes
+        value_sum += values[member_id] * max(0, min(end, band_end) - max(start, band_start))
+    return value_sum // (2 * total or 1)

@@ -131,17 +131,16 @@ def _value_month(month: _Sums, max_rate_percent: int | None) -> dict[str, int]:
     applied = month.applied
     mean_rate = 10**15 * month.total["score"] // applied.total()
     rates = {key: mean_rate + 10**15 * month.score[key] // applied[key] for key in applied}
-    parts = _split_band(rates, applied, Fraction(2, 5))
-    median = _sum_band(rates, parts)
+    median = _average_band(rates, applied, 40)
     deviations = {key: abs(rate - median) for key, rate in rates.items()}
-    votes = {key: applied[key] * (1 - parts[key]) for key in applied}
-    tolerance = _sum_band(deviations, _split_band(deviations, votes, Fraction(3, 10)))
+    votes = {key: min(Fraction(applied[key]), Fraction(applied.total() - applied[key], 4)) for key in applied}
+    tolerance = max(abs(median) // 5, _average_band(deviations, votes, 40))
     spreads = {key: 10**15 * (month.spread[key] - abs(month.score[key])) // applied[key] for key in applied}
-    spread = _sum_band(spreads, _split_band(spreads, applied, Fraction(2, 5)))
+    spread = _average_band(spreads, applied, 40)
     tolerance = max(tolerance, 2000 * spread // math.isqrt(1000 * max(1000, month.total["weight"])))
     scale = max(abs(median), 5 * tolerance)
     norms = {key: 10**15 * month.norm[key] // applied[key] for key in applied}
-    low_norm = _sum_band(norms, _split_band(norms, applied, Fraction(1, 10)))
+    low_norm = _average_band(norms, applied, 10)
     values = {}
     for key in rates:
         rate = max(rates[key], min(0, median, rates[key] + 10 * tolerance))
@@ -153,17 +152,11 @@ def _value_month(month: _Sums, max_rate_percent: int | None) -> dict[str, int]:
     return values
 
 
-def _split_band(
-    values: Mapping[str, int], votes: Mapping[str, Fraction | int], start: Fraction
-) -> dict[str, Fraction]:
-    """Return each member's part of the fifth of the ordered votes that begins at the fraction start."""
-    parts, position, total = {}, -5 * start, sum(votes.values()) or 1
-    for _, key in sorted((value, key) for key, value in values.items()):
+def _average_band(values: Mapping[str, int], votes: Mapping[str, Fraction | int], percent: int) -> int:
+    """Return the mean value of the fifth of the ordered votes that begins at percent."""
+    mean, position, total = Fraction(0), Fraction(-percent, 20), sum(votes.values()) or 1
+    for value, key in sorted((value, key) for key, value in values.items()):
         next_position = position + Fraction(5 * votes[key], total)
-        parts[key] = max(Fraction(0), min(Fraction(1), next_position) - max(Fraction(0), position))
+        mean += value * max(Fraction(0), min(Fraction(1), next_position) - max(Fraction(0), position))
         position = next_position
-    return parts
-
-
-def _sum_band(values: Mapping[str, int], parts: Mapping[str, Fraction]) -> int:
-    return math.floor(sum(values[key] * part for key, part in parts.items()))
+    return math.floor(mean)
