@@ -65,6 +65,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 
 | Entry | Subject |
 | --- | --- |
+| [Step timeline](step-timeline.md) | Where the time of a protected step on internet links goes, beside its limit |
 | [Baseline](baseline.md) | The unoptimized system's rate and CPU profile, beside Flower |
 | [Scoring compiler](scoring-compiler.md) | Compiling the validation loss, one sample per SIMD lane |
 | [Probes on many hosts](probe-exchange.md) | One owner per probe, 16-bit gradients with an error bound, and why float32 probes lost |
