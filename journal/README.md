@@ -56,7 +56,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Simulator](simulator.md) | Running production coroutines on virtual time |
 | [Fault campaign](fault-campaign.md) | Faults on ten machines: 76 before optimization and 54 after it |
 | [Consent and certificates](consent-and-certificates.md) | Decoding a visit's words, and where renewal and expiry are decided |
-| [Minimum group](minimum-group.md) | What two model versions reveal of a step, and how small steps are withheld |
+| [Minimum group](minimum-group.md) | What two model versions reveal of a step, and how small steps were withheld |
+| [Noise floor](noise-floor.md) | Supplementary noise instead of withheld steps, and the norm limits that hide a newcomer |
 | [Library assumptions](library-assumptions.md) | Where Python, uvicorn, PyTorch and float32 behaved differently than assumed |
 | [Strict fault tests](strict-fault-tests.md) | Restoring loosened checks, and running the regression tests on the release that had the faults |
 | [Test suite time](test-suite-time.md) | Where the tests spend CPU time on two cores |

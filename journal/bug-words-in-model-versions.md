@@ -75,7 +75,7 @@ The mean is thus within the target, although the second row's error alone does n
 
 ## A late newcomer
 
-**This case is open.** The independent privacy tester (a model) let a member with `operator` and 8,192 new rows join a minimum group at step 1,216. The detector listed 8.1 and 6.5% of its unique tokens, and about 2% of absent ones.
+**The [noise floor](noise-floor.md) later fixed this case.** The independent privacy tester (a model) let a member with `operator` and 8,192 new rows join a minimum group at step 1,216. The detector listed 8.1 and 6.5% of its unique tokens, and about 2% of absent ones.
 The founders' rows are memorized by then, so the newcomer is the whole sum. It stays at the norm limit, which does not decay, and the noise is as large as the sum instead of twice as large.
 
 These attempts ran without a cluster, with two seeds each. The newcomer took part in 512 steps.
@@ -89,7 +89,7 @@ These attempts ran without a cluster, with two seeds each. The newcomer took par
 | A noise level of 0.95 | 4.4, 3.8 | 0.45, 0.47 | The cluster had listed more than this simulation, so the margin is too small. |
 | A noise level of 0.97 | 3.3, 3.6 | 0.40, 0.42 | In one cluster run, protected members then earned 90 ± 8% of the consenting ones' pay in steps 250 to 1,000, against 96 ± 5% at 0.9. That does not exclude a loss of pay. |
 
-Two cluster runs of the newcomer at 0.97 were starved of CPU time, and gave no usable figure. `tests/known_issues/test_disclosure.py` shows the cause.
+Two cluster runs of the newcomer at 0.97 were starved of CPU time, and gave no usable figure.
 
 ## Cost
 

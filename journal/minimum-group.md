@@ -1,5 +1,7 @@
 # The minimum group
 
+Release 0.5.0 replaced this design by the [noise floor](noise-floor.md).
+
 ## Problem
 
 The manual warned only of a step with one applied member. But the optimizer's scale is fixed before each step and can be

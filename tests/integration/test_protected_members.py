@@ -74,12 +74,14 @@ def test_protected_members_train_exactly_and_are_skipped_only_without_a_custodia
             auditor.download_export(export_path := tmp_path / "export")
 
     assert audit_export(export_path).fingerprinted_step_count > outage_step
-    run.verify_steps({*range(recovered_entry.step + 1), own_entries[1].step, small_step, outage_step})
+    run.verify_steps({*range(recovered_entry.step + 1), own_entries[1].step, outage_step})
     protected, unprotected, exact, first_order = map(sum, zip(*run.protected_scores, strict=True))
     # The sums can be near zero, but their curvature terms cannot. This ratio's standard deviation is 0.16.
     assert 0.5 < (first_order - protected) / (first_order - exact) < 1.75
     # An unprotected score is sampled, which gives this difference a standard deviation of 4e-5.
     assert protected == pytest.approx(unprotected, abs=2.5e-4)
+    # Its curvature is far higher than that of the first steps, so it would dominate those sums.
+    run.verify_steps({small_step})
     assert [each.member_id for each in run.steps[outage_step].entries if not each.reason] == [UNPROTECTED_ID]
     assert [each.reason for each in run.steps[small_step].entries] == [None] * 2 + ["max_update_norm"] * 3 + [
         None

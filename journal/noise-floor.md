@@ -1,0 +1,81 @@
+# A noise floor instead of the minimum group
+
+## Problem
+
+The [minimum group](minimum-group.md) withheld a protected update unless its step had 1,024 samples from at least 8 such members. Real consortia have 3 to 16 organizations.
+Three protected members beside six consenting ones never trained. With all nine protected, three members' skill rule withheld the other updates in 44 of 49 steps.
+So one member's rule decided on other members' updates, and each fix of the schedule produced [another way to starve a group](bug-starved-groups.md).
+
+A prototype let the observer subtract every update but those of 1, 3 or 8 members, and kept the noise of 1,024 samples. The decoders listed about as much as from a whole group.
+The noise hides the words, and the other members' gradients add little.
+
+## Design
+
+These options were compared by reasoning, and only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Who adds the missing noise? | Each node adds a whole floor: its curvature term would cancel the score, and a skill rule would be decided by noise | The custodian for the protected sum, and the first worker for `operator` nodes. It belongs to no entry. |
+| Where does its seed come from? | A secret of the custodian: nobody could ever check it, not even a benchmark | A hash of the seeds of the updates that it hides. Their members together can reproduce it, and nobody who could learn anything from that. |
+| A single protected member then knows the custodian's noise, which also hides `operator` nodes | Two independent floors: twice the variance in a mixed cooperative | The release request has a salt from the `operator` nodes' seeds. |
+| A member can subtract its own noise | Counting each member for at most an eighth | A floor is at least eight visits, so plain sums suffice. |
+| A discounted update | The whole floor: a member with a 99% discount would cost everyone the full noise | The floor shrinks with the update. |
+| Could the "noise" hide a vetoed update from the audit? | Revealing its seed to the auditor, who could then subtract it | The entries determine its variance, and its fingerprint must have a size that such noise can have. A service that forges records could already defeat fingerprints. |
+| A demanded member count that a veto leaves unmet | One partial sum for each demanded value: a vector for each in every step | A second round among the workers, only then. The custodian expands the omitted masks again. |
+| Consent of an upgraded node | Emulating the old rule: it would keep the group's code | It sends nothing until `agent.toml` has `min_member_count`, so the acceptance and the demand are one key. |
+| Which updates get the tighter norm limit? | All in a step with noise: one member's connection would change the others' updates | Only those with noise. A protected newcomer therefore learns more slowly than a consenting one. |
+
+**The second moment.** Release 0.4.0 decayed it only by the samples with noise, so all updates together settled at half the size of the noise. With one protected member among 400,
+that would have shrunk every update to a fifth, and with few members present the moment would have collapsed. The decay now cancels the noise's expected square and counts the applied samples,
+so each update settles at 0.44 times its size without noise. That is the size it had in a minimum group. Records before format version 5 replay with the earlier rule.
+
+## Measurements
+
+`experiments/noise_floor.py` trains the stand-in on CLINC150 without a cluster, with a batch of 1,024 that consenting members complete. The observer subtracts their updates.
+Cells are the percentage of the protected members' unique tokens after 1,024 steps, and in parentheses that of absent members, for each decoder's best layer. Semicolons separate seeds.
+One founder has only about 50 unique tokens, so one token is 2 points.
+
+| Protected members x samples | Pursuit | Detector | Accuracy, % | Without noise: best decoder, accuracy |
+| --- | --- | --- | --- | --- |
+| 8 x 2 | 1.8 (2.6) | 1.3 (0.9) | 80.7 | 58.7, 82.4 (another seed) |
+| 8 x 8 | 2.9 (1.3) | 1.8 (0.9) | 84.5 | |
+| 8 x 32 | 2.1 (1.4); 1.8 (2.3) | 1.7 (2.1); 1.3 (1.5) | 85.3; 85.7 | 22.7, 86.4 |
+| 8 x 128 | 3.6 (2.8); 3.1 (1.7) | 2.1 (1.8); 1.8 (0.9) | 82.8; 83.4 | 8.3, 84.2 |
+| 8 x 128, with a floor of 16 visits | 3.0 (2.8) | 2.3 (0.9) | 82.2 | |
+| 6 x 171 | 2.6 (2.8) | 1.7 (0.4) | 80.8 | |
+| 3 x 128 | 3.5 (4.8); 4.0 (1.9) | 2.4 (1.6); 1.3 (1.3) | 81.2; 82.6 | 21.2, 83.8 (second seed) |
+| 3 x 128, with a floor of 16 visits, second seed | 2.6 (1.9) | 2.0 (0.9) | 81.7 | |
+| 3 x 171 | 4.0 (3.2) | 2.0 (0.9) | 80.9 | |
+| 3 x 171, without other members | 0.7 (2.3) | 1.3 (0.9) | 72.9 | 27.2, 75.3 |
+| 1 x 128 | 1.6 (3.5); **6.5** (1.3) | 3.2 (0.9); 4.3 (0.9) | 79.6; 80.0 | |
+| 1 x 171 | 3.8; **5.5**; 2.2; 1.6 | 1.9; **5.5**; 4.3; 3.1 | 77.1 to 78.2 | |
+| 1 x 171, without other members | 0.0; 1.9; **5.5**; 0.0; 1.6 | **6.5**; 3.8; 3.6; **6.5**; 1.6 | 46.8 to 48.6 | 63.0, 55.6 |
+
+**Single runs with one member exceeded the target of 5%,** in 5 of 11 runs, each time with three tokens, in varying layers. Choosing the best of 13 layers and decoders favors such luck.
+Averaged over seeds before that choice, the last three rows give at most 3.3 (0.9), 2.8 (2.5) and 2.9 (1.0). So a small real excess is likely.
+
+The pursuit has no calibrated threshold, and lists up to 4.8% of absent members' tokens when visits are large. A floor of 16 visits lowered its figure by 0.6 to 1.4 points,
+and cost 0.6 to 0.9 points of accuracy. The floor of 8 stayed: six members with equal quotas then have 1.3 batches of noise instead of 2.7.
+
+A newcomer with 8,192 rows joins after step 1,216. It is at its norm limit in nearly every step, so the limit decides. Cells show the detector. With the chosen limits, the pursuit listed at most 1.8%.
+
+| Samples | Only the policy's limit | 0.3 of the floor's noise | Also twice its own noise (chosen) |
+| --- | --- | --- | --- |
+| 2 | 2.1 (0.9), never at the second column's limit | The same | Not run |
+| 4 | | 3.6 (0.4) | 1.1 (1.1) |
+| 8 | **10.8** (1.1) | 4.7 (1.1); **5.7** (1.5) | 2.5 (2.1); 2.6 (0.4) |
+| 16 | | 2.9 (1.1) | 2.0 (0.4); 3.0 (0.9) |
+| 32 | **9.5** (0.5); **8.8** (0.4) | 3.0 (1.8); 2.5 (0.9); 3.7 (1.5) | The same |
+| 64 | | 1.1 (1.5) | The same |
+| 128 | 3.0 (0.7) | 1.9 (1.6); 1.6 (0.0) | The same |
+
+Without noise, the pursuit listed 46.8% at 32 samples. A limit of 0.2 gave 1.7% at 32 samples and 2.1% at 128, and cost the newcomer's runs another 0.7 points of accuracy.
+
+**A wrong guess:** we expected large visits to be the hard case, and at first limited an update only to 0.3 of its floor's noise. Small visits are harder, because a few samples share the whole norm.
+The second limit, twice the update's own noise, binds below 23 samples. With both limits, the accuracy 1,024 steps after a newcomer joined is about 1 point lower than with neither.
+
+Among members with equal datasets and quotas of 10, 32 or 128, neither limit clipped any update in 768 steps, so they do not lower such a member's scores.
+Beside members that had memorized their rows, the second limit clipped a third of the updates of founders with 2 or 8 samples. That cost up to 0.8 points of accuracy.
+
+`experiments/small_cooperative.py` ran nine members with the stand-in and default settings on a local cluster, for one seed. Three alone held one task.
+When they were protected, that task lost 1.5 points of accuracy against the run in which all consent. The other tasks lost 0.2 to 3.5, and the three earned 97% as much.
