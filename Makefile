@@ -45,6 +45,8 @@ test: install lint
 # Under PYTHONDONTWRITEBYTECODE, each of the tests' processes would otherwise compile its modules.
 	$(BIN)/python -m compileall -q src
 	$(MAKE) --jobs $(TEST_JOBS) --keep-going test-single-core test-clusters
+	@test -n "$$GUILDHALL_CHROMIUM" || command -v chromium >/dev/null || echo "The browser tests were skipped: install chromium."
+	@command -v promtool >/dev/null || echo "The alert tests were skipped: install Prometheus's promtool."
 
 test-single-core:
 	$(PYTEST) --numprocesses $(SINGLE_CORE_WORKERS) $(SINGLE_CORE_TESTS)

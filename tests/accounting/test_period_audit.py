@@ -104,4 +104,8 @@ def test_model_change_ends_every_period_even_if_it_withholds_every_member(record
     # That compares the reasons with the control state, which has no model change here.
     monkeypatch.setattr(f"{__name__}.verify_entries", lambda *_: None)
 
-    audit_steps(records, DUE_STEP + 1, slice(None), **NO_VISIT, reason=reason, period_exponent=0)
+    entries = audit_steps(records, DUE_STEP + 1, slice(None), **NO_VISIT, reason=reason, period_exponent=0)
+
+    assert entries["period_exponent"].tolist() == [0, 0, 0, 0]
+    with pytest.raises(IntegrityError, match="period=1 after period=4"):
+        audit_steps(records, DUE_STEP + 1, slice(None), **NO_VISIT, reason=Reason.ABSENT, period_exponent=0)

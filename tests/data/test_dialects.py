@@ -333,3 +333,8 @@ def test_unclosed_quote_beyond_the_row_limit_is_refused(tmp_path, monkeypatch):
     (path := tmp_path / "rows.csv").write_text('text,task,label\n"' + f"{'secret' * 99},stars,1\n" * 5000)
     with pytest.raises(InvalidInputError, match=r"exceeds 2097152 bytes; .* --dialect"):
         read_examples(path, TEXT_SPEC)
+
+
+def test_marker_of_a_missing_text_does_not_train(tmp_path):
+    (path := tmp_path / "rows.csv").write_text("text,note\nNULL,x\nNA,y\nNA is short,z\n")
+    assert read_texts(path) == ["NA is short"]

@@ -22,3 +22,9 @@ def test_appended_header_with_a_sentence_as_a_name_is_noticed(tmp_path):
         "text,note\nfirst,\nWhat is your email address?,text\nsecret,b\n"
     )
     assert "secret" not in read_texts(path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are a row that MySQL wrote")
+def test_row_name_of_an_unquoted_r_table_does_not_train(tmp_path):
+    (path := tmp_path / "rows.tsv").write_text("text\tnote\nrow1\tfirst\\\tx\nrow2\tsecond\ty\n")
+    assert "row1" not in read_texts(path)

@@ -3,7 +3,7 @@
 An app with one command and no callback is a plain command; any other app is a group.
 """
 
-import importlib
+import importlib.metadata
 import pkgutil
 import sys
 from collections.abc import Iterable, Sequence
@@ -28,7 +28,9 @@ def create_root_command(arguments: Sequence[str]) -> TyperGroup:
     """Import only the subcommand that arguments select, or all of them for the help text."""
     module_names = [module.name for module in pkgutil.iter_modules(cli.__path__)]
     apps = load_apps(name for name in module_names if name in arguments[:1]) or load_apps(module_names)
-    root = TyperGroup(name="guildhall", help=HELP_TEXT, no_args_is_help=True)
+    root = TyperGroup(
+        name="guildhall", help=HELP_TEXT, epilog="--version prints the release.", no_args_is_help=True
+    )
     for name, app in apps.items():
         command = typer.main.get_command(app)
         command.name = name
@@ -40,6 +42,9 @@ def main(arguments: Sequence[str] | None = None) -> None:
     """Run the command line and raise SystemExit. arguments defaults to sys.argv[1:]."""
     limit_thread_counts()
     arguments = sys.argv[1:] if arguments is None else arguments
+    if list(arguments) == ["--version"]:
+        print(f"guildhall {importlib.metadata.version('guildhall')}")
+        sys.exit(0)
     try:
         create_root_command(arguments).main(arguments, prog_name="guildhall")
     except Exception as error:

@@ -93,6 +93,8 @@ class ExampleParser:
                     columns[name] = int(str(index))
             if self._reader_version >= 4:
                 apply_annotations(columns, layout.class_names)
+                if layout.format == "delimited" and columns.get("text") in ("NULL", "NA"):
+                    raise InvalidInputError("text is NULL or NA, which databases and R write for no value")
             document = self.resolve_example(example := _create_example(columns))
             # Spark and other writers of JSON omit the key of a null label.
             may_have_label = "label" in columns or layout.format == "json"
