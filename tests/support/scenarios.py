@@ -7,7 +7,7 @@ import statistics
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.schemas import Step
 from guildhall.testing.checks.evidence import Evidence
-from guildhall.testing.checks.progress import HEALTHY_AFTER_SECONDS, LOSS_TARGET_VERSION, Participation
+from guildhall.testing.checks.progress import HEALTHY_AFTER_SECONDS, LOSS_TARGET_VERSION
 from guildhall.testing.recording.driver import poll_until
 from guildhall.testing.recording.history import Request, list_outcomes
 from guildhall.testing.recording.run_directory import RunDirectory
@@ -138,13 +138,10 @@ def list_unexpected_failures(evidence):
     ]
 
 
-def run_verified_scenario(
-    directory, workload, scenario, final_step_count=0, max_median_loss=MAX_MEDIAN_LOSS, excuse_skips=None
-):
+def run_verified_scenario(directory, workload, scenario, final_step_count=0, max_median_loss=MAX_MEDIAN_LOSS):
     """Run scenario, assert that its faults occurred and the run is valid, and return their effects.
 
-    final_step_count steps follow the last month close. excuse_skips receives the ledger before the check of
-    participation, and may mark as vetoed the skips that the guarantees require.
+    final_step_count steps follow the last month close.
     """
 
     async def run_and_recover(driver):
@@ -165,12 +162,8 @@ def run_verified_scenario(
     print_report(report)
     faults = [impact.fault for impact in report.measurements.fault_impacts]
     assert report.violations == {}
-    evidence, shortfalls = Evidence.load(run), dict(report.shortfalls)
-    if excuse_skips:
-        excuse_skips(evidence.ledger)
-        shortfalls.pop("participation", None)
-        assert list(Participation(evidence).find_shortfalls()) == []
-    assert shortfalls == {}
+    assert report.shortfalls == {}
+    evidence = Evidence.load(run)
     assert list_unexpected_failures(evidence) == []
     losses = evidence.ledger.validation_losses[: LOSS_TARGET_VERSION + 1]
     assert statistics.median(losses[-20:]) < max_median_loss
