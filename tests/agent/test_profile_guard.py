@@ -94,6 +94,12 @@ def test_weaker_profile_is_refused_before_and_after_a_restart(path, claim, messa
     run_visits(path, TIGHTENED, sign_claim(2), pinned=pinned)
 
 
+def test_confirmed_and_pinned_veto_outranks_a_relaxation_that_the_service_has_withheld(path):
+    withheld, confirmation = sign_claim(2), sign_claim(3, *TIGHTENED.rules)
+    with pytest.raises(ProfileRefusedError, match="this node has seen"):
+        run_visits(path, withheld, pinned=confirmation)
+
+
 def test_member_without_keys_relaxes_freely(path):
     run_visits(path, ClaimedProfile((TASK_RULE,)), ClaimedProfile(), pinned=None)
     assert not path.exists()

@@ -198,7 +198,7 @@ def test_existing_member_follows_the_documentation(cluster, tmp_path, key_direct
         assert renewal.returncode == 0, renewal.stderr
         wait_for_reason(cluster, "clinic", "profile_refused")
         assert "node pin-profile" in log_path.read_text()
-        runner.run_section("Pin your profile on a node")
+        assert re.search(r"Latest signature: 2\d{3}-", runner.run_section("Pin your profile on a node"))
         wait_for_reason(cluster, "clinic", None)
 
     write_risk_examples(tmp_path / "patient-risk.csv", 256)

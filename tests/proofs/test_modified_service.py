@@ -26,7 +26,10 @@ from tests.support.training import wait_for_entry
 
 MEMBER_ID = "member-000"
 NODE_ID = "member-000-node-0"
+# Its version 2 is a signed relaxation, and its versions 3 and 4 lower the limit.
+EDITING_ID = "member-001"
 PROTECTED_ID = "member-002"
+TOTAL_RULES = (MaxTotalSkillGain("insurance-risk", 100.0), MaxTotalSkillGain("sentiment", 100.0))
 MONTH = "2100-01"
 HISTORY = "history since state.json"
 
@@ -35,13 +38,14 @@ HISTORY = "history since state.json"
 def cluster(tmp_path_factory):
     """A paused cluster with a settled month, so that no test waits for a new signed checkpoint."""
     spec = create_test_spec(3, 1, orchestrator_count=1, worker_count=1, api_count=1, first_month=MONTH)
-    protected = replace(
-        spec.members[2], disclosure="protected", rules=(MaxTotalSkillGain("insurance-risk", 100),)
-    )
+    protected = replace(spec.members[2], disclosure="protected", rules=TOTAL_RULES)
     spec = replace(spec, members=(*spec.members[:2], protected), custodian_count=1)
     with run_cluster(tmp_path_factory.mktemp("cluster"), spec) as cluster:
         with cluster.create_client(MEMBER_ID) as member:
             member.edit_profile(MEMBER_ID, 0, [MaxUpdateNorm(1000)])
+        with cluster.create_client(EDITING_ID) as member:
+            for version, limit in enumerate([1000, 2000, 1500, 1200]):
+                member.edit_profile(EDITING_ID, version, [MaxUpdateNorm(limit)])
         wait_for_entry(cluster, MEMBER_ID)
         wait_for_entry(cluster, PROTECTED_ID, lambda entry: entry.status == "applied")
         wait_for_steps(cluster, 10)
@@ -193,13 +197,48 @@ def test_applied_entry_that_the_node_did_not_send_is_reported(cluster, service, 
         assert failure.endswith(f"applied an update that the node did not send in step {step}")
 
 
-def test_wrong_skill_gain_and_the_totals_after_it_are_reported(cluster, service, tmp_path):
+@pytest.fixture
+def check_log(cluster, service, tmp_path):
     def check_log(directory_name):
         options = "--config", cluster.get_config_path(f"{PROTECTED_ID}-node-0")
         directory = tmp_path / directory_name
         checks = verify_as_member(cluster, directory, *options, member_id=PROTECTED_ID, api_url=service.url)
         return checks[f"log of {PROTECTED_ID}-node-0"]
 
+    return check_log
+
+
+def test_gains_that_the_ledger_adds_to_another_skills_total_are_reported(service, check_log):
+    service.forge_profile(1, TOTAL_RULES[::-1])
+
+    assert "other skill gains than the node measured" in check_log("modified")
+
+
+def test_entry_under_an_earlier_profile_cannot_discard_a_total(cluster, service, tmp_path):
+    service.forge_entry(5, lambda entry: replace(entry, profile_version=0))
+
+    checks = verify_as_member(cluster, tmp_path, member_id=PROTECTED_ID, api_url=service.url)
+    assert "step=5 has profile_version=0, after profile_version=1" in select_failures(checks)["entries"]
+
+
+@pytest.mark.parametrize("alteration", ["latest", "earlier", "signed", "signature"])
+def test_relaxation_without_a_signature_is_reported(cluster, service, tmp_path, alteration):
+    def verify(directory_name):
+        return verify_as_member(cluster, tmp_path / directory_name, member_id=EDITING_ID, api_url=service.url)
+
+    assert_verified(verify("honest"))
+    if alteration == "signature":
+        service.alterations["signing-context"] = lambda context: replace(context, signed_profile=None)
+    else:
+        service.forge_profile({"signed": 2, "earlier": 3, "latest": 4}[alteration], ())
+        if alteration != "latest":
+            del service.alterations["proof"]
+
+    for _ in range(2):
+        assert list(select_failures(verify("modified"))) == ["relaxations"]
+
+
+def test_wrong_skill_gain_and_the_totals_after_it_are_reported(cluster, service, check_log):
     with cluster.create_client(PROTECTED_ID) as client:
         step = next(entry.step for entry in client.iterate_entries(PROTECTED_ID) if entry.skill_gains)
     assert check_log("honest").startswith("ok")

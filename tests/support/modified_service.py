@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
+from guildhall.accounting.profiles import Profile
 from guildhall.accounting.settlement import Settlement
 from guildhall.config import ApiConfig, load_config
 from guildhall.proofs.checkpoints import AuditedCheckpoint, Proof, SignedAttestation, SignedCheckpoint
@@ -17,7 +18,7 @@ from guildhall.proofs.entry_digests import EMPTY_DIGEST, encode_rows, extend_dig
 from guildhall.proofs.merkle import compute_root
 from guildhall.proofs.signatures import derive_service_key, encode_public_key, sign_message
 from guildhall.proofs.verification.entries import convert_entries
-from guildhall.schemas import Balance, EntryPage
+from guildhall.schemas import Balance, EntryPage, SigningContext
 from guildhall.transport.certificates import Authority
 from tests.support.api import open_http
 
@@ -27,6 +28,8 @@ RESPONSE_TYPES = {
     "settlement": Settlement,
     "balance": Balance,
     "latest": AuditedCheckpoint,
+    "profile": Profile,
+    "signing-context": SigningContext,
 }
 
 
@@ -71,6 +74,18 @@ class ModifiedService:
             statement = replace(attestation.body, checkpoint_sha256=checkpoint.body.compute_sha256())
             attestation = SignedAttestation(statement, sign_message(self.key, statement))
         return replace(proof, checkpoint=checkpoint, leaf=leaf, attestation=attestation)
+
+    def forge_profile(self, version, rules):
+        """State and sign rules for version, which must be the member's latest."""
+
+        def alter_proof(proof):
+            opening = replace(proof.profile, rules=rules)
+            return self.sign_leaf(replace(proof, profile=opening), profile_sha256=opening.compute_sha256())
+
+        self.alterations["profile"] = lambda each: (
+            replace(each, rules=rules) if each.version == version else each
+        )
+        self.alterations["proof"] = alter_proof
 
     def alter_entry(self, step, alter_entry):
         """List the result of alter_entry instead of the entry of step, or omit the entry if it is None."""

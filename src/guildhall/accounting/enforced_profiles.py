@@ -106,4 +106,7 @@ def _require_model(profile: EnforcedProfile, model_digest: str) -> None:
 def _require_probes(probes: dict[str, str], next_probes: dict[str, str]) -> None:
     for skill in probes.keys() & next_probes.keys():
         if probes[skill] != next_probes[skill]:
-            raise ProfileRefusedError(f"{skill=} has probe={next_probes[skill]}; expected {probes[skill]}")
+            raise ProfileRefusedError(
+                f"{skill=} has probe={next_probes[skill]}; expected {probes[skill]}. If you have registered "
+                "it again, run `guildhall skill verify` and `guildhall node pin-profile`"
+            )

@@ -114,10 +114,15 @@ def verify_successor(
 
 # A member's certificate recurs in each of its edits, and an API server applies each edit twice.
 @functools.lru_cache(CACHED_SIGNATURE_COUNT)
-def _verify_signature(public_key: str, signature: str, message: bytes) -> None:
+def is_valid_signature(public_key: str, signature: str, message: bytes) -> bool:
+    key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key))
     try:
-        Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key)).verify(
-            bytes.fromhex(signature), message
-        )
+        key.verify(bytes.fromhex(signature), message)
     except InvalidSignature:
-        raise PermissionDeniedError(f"the signature of public_key={public_key} is invalid") from None
+        return False
+    return True
+
+
+def _verify_signature(public_key: str, signature: str, message: bytes) -> None:
+    if not is_valid_signature(public_key, signature, message):
+        raise PermissionDeniedError(f"the signature of public_key={public_key} is invalid")

@@ -32,6 +32,11 @@ def get_allowed_gain(rule: MaxTotalSkillGain, totals: MemberTotals) -> int:
     return max(0, round(rule.limit * SCORE_UNITS_PER_LOSS) - totals.get(rule.skill, 0))
 
 
+def name_gains(rules: Iterable[Rule], gains: Sequence[int]) -> dict[str, int]:
+    """Return the skill_gains of an entry or a Verdict under rules, by skill."""
+    return {rule.skill: gain for rule, gain in zip(list_total_rules(rules), gains, strict=False)}
+
+
 def advance_member_totals(totals: MemberTotals, rules: Iterable[Rule], gains: Sequence[int]) -> MemberTotals:
     """Return the totals after one entry. Call this for every entry of the member, whatever its status.
 

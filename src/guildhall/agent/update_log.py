@@ -1,5 +1,6 @@
 """Writes each update that the node sends to its visit log, for `guildhall proof verify`."""
 
+from guildhall.accounting.skill_totals import name_gains
 from guildhall.formats.wire.agent_messages import (
     BackwardReply,
     ForwardReply,
@@ -9,7 +10,7 @@ from guildhall.formats.wire.agent_messages import (
     VisitRequest,
 )
 from guildhall.formats.wire.step_messages import Message
-from guildhall.proofs.visit_log import LoggedVisit, VisitLog, hash_gains, hash_totals
+from guildhall.proofs.visit_log import LoggedVisit, VisitLog, hash_skill_values
 
 
 class UpdateLogger:
@@ -31,8 +32,10 @@ class UpdateLogger:
                 self._log.append_visit(self._split_visit)
             case ShareRequest(forward, skill_totals=totals), ShareReply(share=share, skill_gains=gains):
                 if len(share):
-                    visit = _describe_visit(forward)
-                    visit = visit._replace(totals_hash=hash_totals(totals), gains_hash=hash_gains(gains))
+                    visit = _describe_visit(forward)._replace(
+                        totals_hash=hash_skill_values(totals),
+                        gains_hash=hash_skill_values(name_gains(forward.profile.rules, gains)),
+                    )
                     self._log.append_visit(visit)
 
 

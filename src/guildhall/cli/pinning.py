@@ -1,5 +1,6 @@
 """The keys and rules that a node's configuration pins."""
 
+import time
 from pathlib import Path
 from typing import Annotated
 
@@ -58,5 +59,6 @@ def print_pinned_profile(config_file: Path) -> None:
 
 def _print_profile(profile: EnforcedProfile) -> None:
     print(f"Public recovery key: {profile.recovery_key}\nRules: {describe_rules(profile.rules)}")
+    print(time.strftime("Latest signature: %Y-%m-%d %H:%M:%S UTC", time.gmtime(profile.sequence // 1000)))
     for skill, probe in profile.probes.items():
         print(f"Probe of {skill}: {probe}")

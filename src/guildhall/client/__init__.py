@@ -18,7 +18,7 @@ from guildhall.accounting.member_keys import SignedProfile
 from guildhall.accounting.months import Month, parse_month
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.pool_sensitivity import PoolSensitivity
-from guildhall.accounting.profiles import Profile, Rule, list_relaxed_rules
+from guildhall.accounting.profiles import Profile, Rule
 from guildhall.accounting.settlement import Payment, Payout, Settlement
 from guildhall.accounting.tokens import DEFAULT_VALIDITY_DAYS
 from guildhall.client import signing
@@ -62,6 +62,8 @@ class Client:
         self.api_urls = (api_urls,) if isinstance(api_urls, str) else tuple(api_urls)
         self.ca_file = Path(ca_file)
         self.key_directories = tuple(key_directories) or list_key_directories()
+        # By member_id: the current profile that get_profile last returned.
+        self._shown_profiles: dict[str, Profile] = {}
         self._session = FailoverSession(self.api_urls, token.strip(), ca_file, retry_seconds)
 
     def __enter__(self) -> Self:
@@ -203,7 +205,10 @@ class Client:
     # Profiles, skills and the validation set
 
     def get_profile(self, member_id: str, version: int | None = None) -> Profile:
-        return self._call("GET", f"{_get_member_path(member_id)}/profile", Profile, version=version)
+        profile = self._call("GET", f"{_get_member_path(member_id)}/profile", Profile, version=version)
+        if version is None:
+            self._shown_profiles[member_id] = profile
+        return profile
 
     def edit_profile(
         self,
@@ -217,23 +222,21 @@ class Client:
 
         With uses_ticket, a later edit with a ticket supersedes this one even if it only repeats a version.
         Only a relaxation is signed, because a signature lets nodes drop every rule that is not in rules.
+        Without the signing key, rules that introduce deny_all are added to the current ones.
         """
         path, body = f"{_get_member_path(member_id)}/profile", schemas.ProfileEdit(base_version, tuple(rules))
+        shown_profile = self._shown_profiles.get(member_id)
         try:
             return self._call("PUT", path, schemas.ProfileReceipt, body, uses_ticket)
         except PermissionDeniedError as error:
             if isinstance(error, AuthenticationError) or not allows_signing:
                 raise
             context = self.get_signing_context(member_id)
-            is_current = context.terms.version == base_version
-            if not context.signed_profile or (
-                is_current and not list_relaxed_rules(context.terms.rules, rules)
-            ):
+            if not context.signed_profile:
                 raise
-        if is_current:
-            key = signing.require_signing_key(self.key_directories, context)
-            body = msgspec.structs.replace(body, signed_profile=signing.sign_edit(key, context, body.rules))
-        # Otherwise another edit has intervened, and the service answers as for any old base_version.
+        # After another edit, the service answers as for any old base_version.
+        if context.terms.version == base_version:
+            body = signing.authorize_edit(self.key_directories, context, body, shown_profile)
         return self._call("PUT", path, schemas.ProfileReceipt, body, uses_ticket)
 
     def get_signing_context(self, member_id: str) -> schemas.SigningContext:

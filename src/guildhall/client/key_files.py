@@ -22,6 +22,7 @@ from guildhall.accounting.member_keys import (
 from guildhall.config import Settings, encode_config, load_config
 from guildhall.errors import InvalidInputError
 from guildhall.formats.versions import CONFIG_FORMAT
+from guildhall.proofs.signatures import encode_public_key
 from guildhall.system.durable_files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 DEFAULT_KEY_DIRECTORY = "~/.config/guildhall/keys"
@@ -41,10 +42,10 @@ class _PrivateKey(Settings, frozen=True, kw_only=True):
 
     @property
     def public_key(self) -> str:
-        return _derive_public_key(self.private_key)
+        return encode_public_key(_load_private_key(self.private_key))
 
     def sign_message(self, message: bytes) -> str:
-        return Ed25519PrivateKey.from_private_bytes(bytes.fromhex(self.private_key)).sign(message).hex()
+        return _load_private_key(self.private_key).sign(message).hex()
 
 
 class SigningKey(_PrivateKey, frozen=True, kw_only=True):
@@ -62,7 +63,7 @@ class SigningKey(_PrivateKey, frozen=True, kw_only=True):
 class RecoveryKey(_PrivateKey, frozen=True, kw_only=True):
     def create_signing_key(self, previous_sequence: int = 0) -> SigningKey:
         private_key, sequence = _generate_private_key(), choose_sequence(previous_sequence)
-        public_key = _derive_public_key(private_key)
+        public_key = encode_public_key(_load_private_key(private_key))
         certificate = KeyCertificate(
             recovery_key=self.public_key,
             signing_key=public_key,
@@ -143,7 +144,5 @@ def _generate_private_key() -> str:
     return Ed25519PrivateKey.generate().private_bytes_raw().hex()
 
 
-def _derive_public_key(private_key: str) -> str:
-    return (
-        Ed25519PrivateKey.from_private_bytes(bytes.fromhex(private_key)).public_key().public_bytes_raw().hex()
-    )
+def _load_private_key(private_key: str) -> Ed25519PrivateKey:
+    return Ed25519PrivateKey.from_private_bytes(bytes.fromhex(private_key))

@@ -7,10 +7,17 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from guildhall.accounting.member_keys import Purpose, SignedProfile, verify_signatures
-from guildhall.accounting.profiles import Rules, get_skill_names
+from guildhall.accounting.profiles import (
+    DenyAll,
+    Profile,
+    Rules,
+    describe_rules,
+    get_skill_names,
+    list_relaxed_rules,
+)
 from guildhall.client.key_files import SIGNING_KEY_SUFFIX, SigningKey, find_signing_key
-from guildhall.errors import PermissionDeniedError
-from guildhall.schemas import SigningContext
+from guildhall.errors import ConflictError, PermissionDeniedError
+from guildhall.schemas import ProfileEdit, SigningContext
 
 
 def require_signing_key(directories: Sequence[Path], context: SigningContext) -> SigningKey:
@@ -38,6 +45,29 @@ def sign_edit(key: SigningKey, context: SigningContext, rules: Rules) -> SignedP
     probes = {name: context.probes[name] for name in sorted(get_skill_names(rules) & context.probes.keys())}
     terms = replace(context.terms, version=context.terms.version + 1, rules=rules, probes=probes)
     return sign_context(key, replace(context, terms=terms), "edit")
+
+
+def authorize_edit(
+    directories: Sequence[Path], context: SigningContext, edit: ProfileEdit, shown_profile: Profile | None
+) -> ProfileEdit:
+    """Return what to submit after the service has refused edit. Its author has read shown_profile."""
+    rules = context.terms.rules
+    if not list_relaxed_rules(rules, edit.rules):
+        return edit
+    if shown_profile and shown_profile.version == edit.base_version and shown_profile.rules != rules:
+        # A program that appends a rule would otherwise sign the removal of those that it was not shown.
+        raise ConflictError(
+            f"the service has shown the rules {describe_rules(shown_profile.rules)} for "
+            f"version={edit.base_version}, and now states {describe_rules(rules)}; read the profile again"
+        )
+    try:
+        key = require_signing_key(directories, context)
+    except PermissionDeniedError:
+        if DenyAll() in rules or DenyAll() not in edit.rules:
+            raise
+        # This rejects the same updates as edit, and a veto must not wait for the key.
+        return replace(edit, rules=(*rules, DenyAll()))
+    return replace(edit, signed_profile=sign_edit(key, context, edit.rules))
 
 
 def sign_confirmation(directories: Sequence[Path], context: SigningContext) -> SignedProfile | UnsetType:

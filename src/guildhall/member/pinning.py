@@ -3,6 +3,8 @@
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from guildhall.accounting.enforced_profiles import ClaimedProfile, EnforcedProfile, verify_claim
 from guildhall.client import Client
 from guildhall.errors import ConflictError
@@ -39,4 +41,9 @@ def fetch_profile(client: Client, member_id: str, recovery_key: str | None = Non
     if not context.signed_profile:
         return None
     terms = context.terms
-    return verify_claim(ClaimedProfile(terms.rules, terms.probes, context.signed_profile), terms.model_digest)
+    claim = ClaimedProfile(terms.rules, terms.probes, context.signed_profile)
+    profile = verify_claim(claim, terms.model_digest)
+    # A node would refuse the replacement of a probe that a model change has made outdated.
+    return replace(
+        profile, probes={name: each for name, each in profile.probes.items() if name in context.probes}
+    )

@@ -1,9 +1,8 @@
 """Ed25519 signatures of structs. The message is the struct's JSON, whose type field separates the uses."""
 
 import msgspec
-from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from msgspec import Struct
@@ -19,12 +18,7 @@ class Signature(Struct, frozen=True, forbid_unknown_fields=True):
     value: member_keys.Signature
 
     def is_valid_for(self, message: Struct) -> bool:
-        public_key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(self.public_key))
-        try:
-            public_key.verify(bytes.fromhex(self.value), msgspec.json.encode(message))
-        except InvalidSignature:
-            return False
-        return True
+        return member_keys.is_valid_signature(self.public_key, self.value, msgspec.json.encode(message))
 
 
 def sign_message(key: Ed25519PrivateKey, message: Struct) -> Signature:

@@ -12,7 +12,7 @@ import math
 import re
 import struct
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -43,7 +43,7 @@ class LoggedVisit(NamedTuple):
     sample_start: int
     sample_count: int
     attempt: int
-    # The results of hash_totals for the request, and of hash_gains for the reply.
+    # The results of hash_skill_values for the request's totals and the reply's gains.
     totals_hash: int = NO_HASH
     gains_hash: int = NO_HASH
 
@@ -118,13 +118,7 @@ def read_log_file(path: Path) -> NDArray[np.void]:
     return np.asarray(rows[rows["sample_count"] > 0])
 
 
-def hash_totals(totals: Mapping[str, int]) -> int:
-    return _hash_value(sorted((skill, total) for skill, total in totals.items() if total))
-
-
-def hash_gains(gains: Sequence[int]) -> int:
-    return _hash_value([(index, gain) for index, gain in enumerate(gains) if gain])
-
-
-def _hash_value(value: object) -> int:
-    return int.from_bytes(hashlib.sha256(msgspec.json.encode(value)).digest()[:8], "little")
+def hash_skill_values(values: Mapping[str, int]) -> int:
+    """values are totals or gains, by skill. A missing skill equals one with value 0."""
+    data = msgspec.json.encode(sorted((skill, value) for skill, value in values.items() if value))
+    return int.from_bytes(hashlib.sha256(data).digest()[:8], "little")

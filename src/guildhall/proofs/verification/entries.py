@@ -2,12 +2,13 @@
 
 import functools
 import itertools
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol
 
 from msgspec import Struct
 
 from guildhall.accounting.entries import FINGERPRINT_SIZE, Entries, Reason, Status, create_entries
+from guildhall.accounting.profiles import Rules
 from guildhall.accounting.skill_totals import MemberTotals, advance_member_totals
 from guildhall.client import Client
 from guildhall.errors import IntegrityError
@@ -26,6 +27,8 @@ class EntryPrefix(Struct, frozen=True):
     penalty: int
     # None until the first entry of a ledger whose earlier steps no signed checkpoint covers.
     skill_totals: MemberTotals | None = None
+    # That of the last entry.
+    profile_version: int = 0
 
 
 class EntryObserver(Protocol):
@@ -39,17 +42,23 @@ class EntryObserver(Protocol):
 
 
 class EntryReader:
-    def __init__(self, client: Client, member_id: str, observers: Sequence[EntryObserver]) -> None:
+    def __init__(
+        self,
+        client: Client,
+        member_id: str,
+        observers: Sequence[EntryObserver],
+        get_rules: Callable[[int], Rules],
+    ) -> None:
         self.entry_count = 0
         self._client = client
         self._member_id = member_id
         self._observers = observers
-        self._get_profile = functools.cache(functools.partial(client.get_profile, member_id))
+        self._get_rules = get_rules
 
     def verify_entries(self, start: EntryPrefix, end: EntryPrefix) -> EntryPrefix:
         """Return end with its skill totals. Raises IntegrityError unless the entries lead to it."""
         digest, totals = bytes.fromhex(start.entries_sha256), start.skill_totals
-        balance = start.credit, start.penalty
+        balance, version = (start.credit, start.penalty), start.profile_version
         entries = self._client.iterate_entries(self._member_id, start.model_version, end.model_version)
         while page := list(itertools.islice(entries, MAX_PAGE_SIZE)):
             rows = encode_rows([entry.step for entry in page], convert_entries(page))
@@ -57,11 +66,18 @@ class EntryReader:
             if totals is None:
                 totals = self._client.get_step_inputs(self._member_id, page[0].step).skill_totals
             for entry in page:
+                # An earlier profile would evade a veto, or discard a total.
+                if entry.profile_version < version:
+                    raise IntegrityError(
+                        f"the entry of step={entry.step} has profile_version={entry.profile_version}, "
+                        f"after profile_version={version}"
+                    )
+                version = entry.profile_version
                 for observer in self._observers:
                     observer.add_entry(entry, totals)
                 balance = balance[0] + max(entry.score, 0), balance[1] + max(-entry.score, 0)
                 if totals or entry.skill_gains:
-                    rules = self._get_profile(entry.profile_version).rules
+                    rules = self._get_rules(entry.profile_version)
                     totals = advance_member_totals(totals, rules, entry.skill_gains)
             self.entry_count += len(page)
         steps = f"the steps from {start.model_version} to {end.model_version - 1}"
@@ -72,7 +88,7 @@ class EntryReader:
                 f"the entries of {steps} give (credit, penalty)={balance}, "
                 f"but the service has signed {end.credit, end.penalty}"
             )
-        return EntryPrefix(end.model_version, end.entries_sha256, *balance, totals)
+        return EntryPrefix(end.model_version, end.entries_sha256, *balance, totals, version)
 
 
 def read_first_prefix(client: Client, member_id: str, first_step: int) -> EntryPrefix:

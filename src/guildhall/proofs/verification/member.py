@@ -1,15 +1,18 @@
 """Verifies what the service shows one member against a signed checkpoint and against the earlier ones."""
 
+import functools
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from guildhall.accounting.member_keys import verify_signatures
+from guildhall.accounting.profiles import Rules, describe_rules, list_relaxed_rules
 from guildhall.client import Client
 from guildhall.config import AgentConfig
-from guildhall.errors import IntegrityError, InvalidInputError, NotFoundError
+from guildhall.errors import IntegrityError, InvalidInputError, NotFoundError, PermissionDeniedError
 from guildhall.ledger.data_directory import lock_data_directory
 from guildhall.member.checks import Check, create_check
 from guildhall.proofs.checkpoints import Proof
@@ -80,6 +83,10 @@ class _Verification:
         self._member_id = member_id
         self._directory = directory
         self._options = options
+        # By profile version. The cache makes all checks use the same answer.
+        self._get_rules: Callable[[int], Rules] = functools.cache(
+            lambda version: client.get_profile(member_id, version).rules
+        )
         self._statements = [read_statement(path) for path in options.statement_files]
         path = directory / STATE_FILE
         state = read_document(path, MemberState) if path.exists() else MemberState()
@@ -110,6 +117,7 @@ class _Verification:
             self._check_cosignature(proof),
             self._check_profile(proof, earlier_proof),
             self._check_keys(proof, earlier_proof),
+            self._check_relaxations(proof),
             self._check_amounts(proof),
             *self._check_entries(proof),
         ]
@@ -174,8 +182,7 @@ class _Verification:
         is_restored = earlier and is_restore(earlier.checkpoint.body, proof.checkpoint.body)
         for signed in (proof, earlier) if earlier and not is_restored else (proof,):
             version = signed.leaf.profile_version
-            rules = self._client.get_profile(self._member_id, version).rules
-            if signed.profile is None or signed.profile.rules != rules:
+            if signed.profile is None or signed.profile.rules != self._get_rules(version):
                 return Check(
                     "profile", "failed", f"the service shows other rules of {version=} than it signed"
                 )
@@ -193,6 +200,26 @@ class _Verification:
         if key is None:
             return Check("keys", "skipped", "you have none; see `guildhall key create`")
         return Check("keys", "ok", f"recovery key {key}, signing key {proof.leaf.signing_key}")
+
+    def _check_relaxations(self, proof: Proof) -> Check:
+        """A node cannot refuse what only the ledger states, such as a consenting node's skill rules."""
+        leaf, name = proof.leaf, "relaxations"
+        if leaf.recovery_key is None:
+            return Check(name, "skipped", "without keys, a token suffices to remove your rules")
+        signed = self._client.get_signing_context(self._member_id).signed_profile
+        if not signed or signed.certificate.recovery_key != leaf.recovery_key:
+            return Check(name, "failed", f"the service shows no signature under {leaf.recovery_key}")
+        try:
+            statement = verify_signatures(signed)
+        except (InvalidInputError, PermissionDeniedError) as error:
+            return Check(name, "failed", str(error))
+        rules = statement.rules
+        for version in range(statement.version, leaf.profile_version + 1):
+            if relaxed_rules := list_relaxed_rules(rules, self._get_rules(version)):
+                detail = f"{version=} relaxes {describe_rules(relaxed_rules)} without your signature"
+                return Check(name, "failed", detail)
+            rules = self._get_rules(version)
+        return Check(name, "ok", f"no rule was relaxed since you signed version {statement.version}")
 
     def _check_amounts(self, proof: Proof) -> Check:
         body, leaf = proof.checkpoint.body, proof.leaf
@@ -219,6 +246,7 @@ class _Verification:
                 config.name,
                 get_log_directory(config.data_directory, config.name),
                 state.node_steps.get(config.name, body.first_step),
+                self._get_rules,
             )
             for config in self._options.configs
         ]
@@ -229,7 +257,7 @@ class _Verification:
         end = EntryPrefix(body.head.model_version, leaf.entries_sha256, leaf.credit, leaf.penalty)
         start_step = min((observer.start_step for observer in observers), default=end.model_version)
         start = prefix = find_prefix(state.prefixes, start_step)
-        reader = EntryReader(self._client, self._member_id, observers)
+        reader = EntryReader(self._client, self._member_id, observers, self._get_rules)
         try:
             for target in (*state.prefixes[state.prefixes.index(start) + 1 :], end):
                 prefix = reader.verify_entries(prefix, target)

@@ -1,17 +1,18 @@
 """Compares a member's applied entries with the updates that one of its nodes has sent."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 
-from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.accounting.profiles import Rules
+from guildhall.accounting.skill_totals import MemberTotals, name_gains
 from guildhall.member.checks import Check
 from guildhall.proofs.visit_log import (
     NO_HASH,
     VISIT_DTYPE,
     LoggedVisit,
-    hash_gains,
-    hash_totals,
+    hash_skill_values,
     list_log_files,
     read_log_file,
 )
@@ -27,7 +28,10 @@ class NodeLogCheck:
     is only unconfirmed there. Within a file and after the last one, it is a violation.
     """
 
-    def __init__(self, node_id: str, log_directory: Path, start_step: int) -> None:
+    def __init__(
+        self, node_id: str, log_directory: Path, start_step: int, get_rules: Callable[[int], Rules]
+    ) -> None:
+        self._get_rules = get_rules
         self.node_id = node_id
         self.start_step = start_step
         self._log_directory = log_directory
@@ -56,7 +60,9 @@ class NodeLogCheck:
         visits = self._find_visits(entry)
         if not visits and not any(start <= entry.step <= end for start, end in self._complete_ranges):
             self._unconfirmed_steps.append(entry.step)
-        elif violation := _find_violation(entry, skill_totals, visits):
+        elif violation := _find_violation(
+            entry, self._get_rules(entry.profile_version), skill_totals, visits
+        ):
             self._violations.setdefault(violation, []).append(entry.step)
         else:
             self._confirmed_count += 1
@@ -81,16 +87,18 @@ class NodeLogCheck:
         return [LoggedVisit(*row) for row in self._rows[start:end].tolist() if row[1:5] in paths]
 
 
-def _find_violation(entry: Entry, skill_totals: MemberTotals, visits: list[LoggedVisit]) -> str | None:
+def _find_violation(
+    entry: Entry, rules: Rules, skill_totals: MemberTotals, visits: list[LoggedVisit]
+) -> str | None:
     if not visits:
         return "the ledger has applied an update that the node did not send"
     if any(visit.totals_hash == NO_HASH for visit in visits):
         return None
-    totals_hash = hash_totals(skill_totals)
+    totals_hash = hash_skill_values(skill_totals)
     gains_hashes = [visit.gains_hash for visit in visits if visit.totals_hash == totals_hash]
     if not gains_hashes:
         return "the service sent the node other skill totals than the entries give"
-    if hash_gains(entry.skill_gains) not in gains_hashes:
+    if hash_skill_values(name_gains(rules, entry.skill_gains)) not in gains_hashes:
         return "the ledger has other skill gains than the node measured"
     return None
 
