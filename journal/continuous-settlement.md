@@ -33,7 +33,8 @@ Our first version divided each step's terms by 1,000, and the rounding moved amo
 **The counted months.** A recursion in which each month displaces as much older training as it adds is simpler to state, but needs the state of every month end. The multipliers 3, 2 and 1, interpolated by the months' sizes, stop after three full months.
 A full month has a tenth of all samples instead of a twentieth, which by calculation halves the steepest slope at least. The paid period cannot be relative: after a million steps, a joiner that causes 200 more would never be paid. It is 100 full steps, half of the shortest resumption.
 
-**Medians** became means over a fifth of the votes. The tolerance uses the fifth below the middle, because otherwise the outlier among three members sets half of it and keeps 75% of its pay.
+**Medians** became means over a fifth of the votes. A large member sets the median, so its deviation must not set the tolerance. We first removed the votes that form the median, but those jump when two rates swap order:
+one step moved 11% of the revenue. Now a member's votes on the tolerance are limited to a quarter of the others'.
 
 **Noise.** The property test found that two of three rates can coincide by chance after convergence. The tolerance was then near 0, and the third member earned nothing. So the tolerance is at least a multiple of the rates' mean absolute error:
 
@@ -44,13 +45,49 @@ A full month has a tenth of all samples instead of a twentieth, which by calcula
 | 2.5 | 6, 2% | 76% | 19% |
 
 We chose 2, to keep a margin below 20% for random labels. The error excludes the member's net excess, or one crafted member would widen everyone's tolerance by moving the steps' means.
+The tolerance is also at least a fifth of the median rate, which raised rare tasks in a first month from 97 and 89% to 100 and 94% (CLINC150 and synthetic), and random labels by at most 2 points.
+A joiner to a converged model had four times the founders' noise, and one earned 8% after a few bad steps. So the ignored part of a negative rate follows the member's own noise too.
 
 **Memorized rows.** The prototype cut pay below a quarter of the median squared norm. But joiners and members with five times the rows have five times the founders' norm on CLINC150, so as a majority they would cut honest founders by up to half.
 The reference is now the votes from 10 to 30%, and the factor is quadratic below a fifth of it. Exact repeats went from 16 and 24% to 8 and 15% in a converged month. The price is that a repeater with more than about a fifth of the samples is its own reference.
+A step's ratios first used the lower median and a limit of 10. One step of a repeater and one other member then moved 6% of the revenue, so they use the upper median and a limit of 5.
 
 ## Continuity
 
-`tests/accounting/test_continuity.py` changes random histories by one or five steps.
+`tests/accounting/test_continuity.py` changes random histories by one or five steps. These are the largest changes of a share in percent of the revenue per step,
+over 3,000 histories that were not used for tuning, before the last change to the ignored negative rates. Version 2 ran on 500 other histories.
+
+| Change | 99th percentile | Maximum | Version 2: 99th percentile, maximum |
+| --- | --- | --- | --- |
+| Steps are added to any month | 0.5 | 1.5 | 34, 83 |
+| A paused month gets steps | 0.5 | 1.9 | 83, 97 |
+| Steps are removed | 0.5 | 2.0 | 7, 44 |
+| A month's end moves | 0.5 | 2.7 | 14, 61 |
+| A restore loses the last steps | 0.6 | 6.0 | 26, 76 |
+
+An earlier batch had one history with 25%: its only member in the paid period had memorized rows and a seventeenth of the samples, so one step of the other member outweighed it. That remains possible.
+
+## Pay
+
+`experiments.pay late hard rare large repeated-61 random --member-count 48 --reduced-model --mixed --validation-draw-size 256 --subset-size 4`, with four joiners and two each of the large and repeating members.
+A learning month has steps 0 to 300 and `--join-step 100`, on six seeds. A converged month has steps 900 to 1,200 and `--join-step 900`, on three. `--alone-step` then added 600 steps.
+Three of the seeds informed the tolerance's minimum. Figures are percent of a clean founder's pay per sample, for consenting and protected members, with the lowest run in parentheses.
+
+| Member | Learning, CLINC150 | Learning, synthetic | Converged, CLINC150 | Converged, synthetic |
+| --- | --- | --- | --- | --- |
+| Joiner | 100, 100 (95) | 99, 100 (97) | 99, 102 (97) | 99, 97 (93) |
+| Hard rows | 108, 114 (100) | 117, 118 (103) | 98, 101 (97) | 100, 112 (96) |
+| Rare task | 100, 100 (99) | 95, 97 (83) | 103, 108 (97) | 108, 110 (99) |
+| Three times the rows | 100, 100 (99) | 100, 100 (99) | 95, 97 (94) | 97, 97 (97) |
+| 61 repeated rows | 28, 103 | 12, 103 | 22, 20 | 1, 2 |
+| Alone, total pay | 100, 100 | 100, 100 | 100, 100 | 100, 100 |
+
+With the default model, consenting members with a rare task earned 87 to 97% in a learning month on CLINC150, because their scores are lower.
+
+On a cluster of 24 members, half of them protected, eight joined at step 117 of 415. Under an earlier tolerance, the consenting joiners earned 105% per applied sample and the protected ones 96%.
+Members whose skill rules vetoed two thirds of their updates earned 68 to 103% per applied sample, against 92 to 99% under version 2, probably because the updates that pass score less than the others of their steps.
+
+With 70 shared steps and a draw of 16 samples, chance alone put one of ten equal members 27% below the others. Its scores have heavy tails, which the mean absolute error understates.
 
 ## Storage and time
 

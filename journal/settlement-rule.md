@@ -80,7 +80,7 @@ and a median is the value of the member at which the sorted members' `applied` r
 
 ```text
 tolerance = median(|rate - median(rate)|), without the median member; 0 if there is no other
-value     = min(floor(value as in version 3, before novelty), floor(max_rate_percent / 100 * (applied + vetoed)))
+value     = min(floor(value as in version 3, with noise = 0 and before novelty), floor(max_rate_percent / 100 * (applied + vetoed)))
 weight    = ceil(steps_1 * (4 * value_1 + 2 * value_2 + value_3) / (4 * steps_1 + 2 * steps_2 + steps_3))
 ```
 

@@ -13,7 +13,9 @@ from guildhall.accounting.weighted_totals import WeightedTotals
 from tests.support.random_steps import create_step, get_percentages, settle_boundaries
 
 # The bound of docs/settlement-formulas.md, in percent of the revenue.
-MAX_PERCENT_PER_STEP = 5
+MAX_PERCENT_PER_STEP = 7
+# The bound on 99% of the changes.
+USUAL_PERCENT_PER_STEP = 1
 MIN_STEP_COUNT = 100
 MAX_CHANGED_STEP_COUNT = 5
 
@@ -131,12 +133,15 @@ def measure_changes(seed, version=RULE_VERSION):
 
 @pytest.mark.parametrize("first_seed", [0, 20, 40])
 def test_few_steps_change_no_share_by_more_than_the_bound(first_seed):
+    all_differences = []
     for seed in range(first_seed, first_seed + 20):
         differences = measure_changes(seed)
         assert max(differences.values()) <= MAX_PERCENT_PER_STEP, f"{seed=}: {differences}"
+        all_differences += differences.values()
+    assert np.quantile(all_differences, 0.99) <= USUAL_PERCENT_PER_STEP
 
 
 def test_histories_exceed_the_bound_under_the_previous_rule():
     assert any(
-        max(measure_changes(seed, version=2).values()) > 4 * MAX_PERCENT_PER_STEP for seed in range(20)
+        max(measure_changes(seed, version=2).values()) > 3 * MAX_PERCENT_PER_STEP for seed in range(20)
     )

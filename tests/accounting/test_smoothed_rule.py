@@ -48,6 +48,13 @@ def test_members_whose_rates_swap_order_move_no_share():
     assert amounts[0] == amounts[1]
 
 
+@pytest.mark.parametrize(("noise", "expected_percent"), [(0, 0), (3000, 100)])
+def test_negative_rate_after_convergence_costs_only_beyond_the_members_own_noise(noise, expected_percent):
+    rates = [10, -10] * 20
+    month = [create_step([*(sign * np.array(rates)), sign * noise - 500]) for sign in (1, -1)] * 50
+    assert compute_relative_pay(month)[-1] == expected_percent
+
+
 def test_useless_member_among_three_earns_nothing():
     assert compute_relative_pay([create_step([1000, 1010, 0])]) == [100, 100, 0]
 

@@ -44,7 +44,7 @@ def compute_weight(months: Sequence[MonthValues], member_id: str, is_limited: bo
     )
 
 
-def value_rate(rate: Fraction, median_rate: Fraction, tolerance: Fraction) -> Fraction:
+def value_rate(rate: Fraction, median_rate: Fraction, tolerance: Fraction, own_noise: int = 0) -> Fraction:
     """Return the value of an applied sample: 1 within tolerance of median_rate, and never negative.
 
     While the model learns, scale is the median rate, so a rate of 0 has value 0. After convergence the
@@ -53,6 +53,6 @@ def value_rate(rate: Fraction, median_rate: Fraction, tolerance: Fraction) -> Fr
     scale = max(abs(median_rate), MIN_SCALE_DEVIATIONS * tolerance)
     difference = rate - min(max(rate, median_rate - tolerance), median_rate + tolerance)
     shortfall = max(Fraction(0), min(Fraction(0), median_rate - tolerance) - rate)
-    difference += min(shortfall, IGNORED_NEGATIVE_DEVIATIONS * tolerance)
+    difference += min(shortfall, IGNORED_NEGATIVE_DEVIATIONS * max(tolerance, Fraction(own_noise)))
     # scale is 0 only if most scores are exactly 0, and the rate then has no unit.
     return max(Fraction(0), 1 + difference / (scale - tolerance)) if scale else Fraction(1)

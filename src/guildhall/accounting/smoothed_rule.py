@@ -85,9 +85,10 @@ def _value_month(
     mean_rate = PRECISION * totals.cooperative.score // sum(votes.values())
     rates = {key: mean_rate + PRECISION * each.excess_score // each.applied for key, each in members.items()}
     median_rate = _compute_band_mean(rates, votes)
+    noises = {key: _estimate_noise(each, totals.cooperative.weight) for key, each in members.items()}
     tolerance = max(
         _compute_median_deviation(rates, median_rate, votes),
-        _estimate_noise(members, votes, totals.cooperative.weight),
+        _compute_band_mean(noises, votes),
         # Honest data on other tasks differs by this much, and a larger tolerance would widen the scale.
         abs(median_rate) // MIN_SCALE_DEVIATIONS,
     )
@@ -95,7 +96,7 @@ def _value_month(
     values, limited_values = {}, {}
     for member_id, member in members.items():
         value = limited_value = member.applied * value_rate(
-            *map(Fraction, (rates[member_id], median_rate, tolerance))
+            Fraction(rates[member_id]), Fraction(median_rate), Fraction(tolerance), noises[member_id]
         )
         if max_rate_percent:
             # Vetoed samples count, because a rule that withholds a member's worst updates raises its rate.
@@ -114,13 +115,9 @@ def _compute_median_deviation(rates: Mapping[str, int], median_rate: int, votes:
     return _compute_band_mean({key: abs(rate - median_rate) for key, rate in rates.items()}, limited_votes)
 
 
-def _estimate_noise(members: Mapping[str, MemberTotals], votes: Mapping[str, int], weight: int) -> int:
+def _estimate_noise(member: MemberTotals, weight: int) -> int:
     """Return the difference of a rate that chance explains. A few members' rates alone can coincide."""
-    spreads = {
-        member_id: PRECISION * (member.absolute_excess - abs(member.excess_score)) // member.applied
-        for member_id, member in members.items()
-    }
-    spread = _compute_band_mean(spreads, votes)
+    spread = PRECISION * (member.absolute_excess - abs(member.excess_score)) // member.applied
     root_of_weight = math.isqrt(FULL_STEP_WEIGHT * max(FULL_STEP_WEIGHT, weight))
     return NOISE_ERROR_COUNT * FULL_STEP_WEIGHT * spread // root_of_weight
 

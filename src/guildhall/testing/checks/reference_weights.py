@@ -136,14 +136,15 @@ def _value_month(month: _Sums, max_rate_percent: int | None) -> dict[str, int]:
     votes = {key: min(Fraction(applied[key]), Fraction(applied.total() - applied[key], 4)) for key in applied}
     tolerance = max(abs(median) // 5, _average_band(deviations, votes, 40))
     spreads = {key: 10**15 * (month.spread[key] - abs(month.score[key])) // applied[key] for key in applied}
-    spread = _average_band(spreads, applied, 40)
-    tolerance = max(tolerance, 2000 * spread // math.isqrt(1000 * max(1000, month.total["weight"])))
+    root = math.isqrt(1000 * max(1000, month.total["weight"]))
+    noises = {key: 2000 * spread // root for key, spread in spreads.items()}
+    tolerance = max(tolerance, _average_band(noises, applied, 40))
     scale = max(abs(median), 5 * tolerance)
     norms = {key: 10**15 * month.norm[key] // applied[key] for key in applied}
     low_norm = _average_band(norms, applied, 10)
     values = {}
     for key in rates:
-        rate = max(rates[key], min(0, median, rates[key] + 10 * tolerance))
+        rate = max(rates[key], min(0, median, rates[key] + 10 * max(tolerance, noises[key])))
         change = Fraction(max(0, abs(rate - median) - tolerance), scale - tolerance) if scale else Fraction(0)
         value = max(Fraction(0), applied[key] * (1 + change if rate > median else 1 - change))
         if max_rate_percent:
