@@ -94,4 +94,8 @@ With 70 shared steps and a draw of 16 samples, chance alone put one of ten equal
 Each ledger state has seven integers per member and three in all, so a settlement reads one state per month end, whatever the number of steps. A stored settlement has no new field.
 Snapshots of earlier releases lack the sums. Rewriting them would make an upgrade's downtime grow with the ledger, so the first request reads those steps. A long first month can count for years, so the result goes into etcd, once per such month.
 
+Each such state replays up to 255 records, and that dominates. With 40 members and 1,000,000 steps, a preview took 0.4 to 0.7 s for one counted month, 1.7 to 3.4 s for three and 3.1 s for twelve.
+With 400 members it took 2.5 s or more for one, and 5.5 to 8.1 s for twelve. All processes shared two cores of a saturated machine, and the replicas had just started, so these are upper bounds.
+The arithmetic alone takes 0.07 s for three months of 400 members. Keeping the states of month ends on the replicas would remove the replays, and is not built.
+
 A treasurer may not read update norms, so its export states their sums at each month end, and its audit lists them as unverified.
