@@ -27,7 +27,7 @@ The token head is left out of the direction, because the product [does not separ
 ## From products to discounts
 
 Workers record each update's product. One host per step runs the control visits, and the leader turns both into two evidence columns, which the standings sum in integers. The audit replays the discounts from those columns. Like the evidence on repeats, it cannot recompute the columns themselves; the benchmark's checker recomputes the products in float64.
-`min_agreement_percent` keeps its meaning and default, so a discount starts at an estimate of 40% wrong labels and is full at 70%. Honest members reached at most 23%, and members with 40% of their words replaced 32%.
+`min_agreement_percent` keeps its meaning and default, so a discount starts at an estimate of 40% wrong labels and is full at 70%. Honest members with hard rows reached at most 23%, and members with 40% of their words replaced 32%.
 
 What the first design got wrong:
 
@@ -38,6 +38,24 @@ What the first design got wrong:
 - **Controls that are clipped differently.** A noisy update has a lower norm limit late in training, and a large visit of wrong labels is clipped more than eight rows are. With visits of 342 samples, flipped labels measured only 49 to 65%, and their discount fell to 21%. The controls are now clipped at each member's own limit, with an assumed growth of the norm. They then measured above 100%.
 
 The test is slower than the agreement test in a new model, which needed no confidence. With the narrow model and 7 consenting members, the test of documented pay allowed random labels 4% in the first 110 steps, and now allows 20%.
+
+## Pay
+
+[The manual](../docs/pay-limits.md#what-strategies-earn) has the results of seeds 11 to 13, which no constant was tuned on. The consenting runs on synthetic data used the narrow model, and all others the default one.
+The consenting runs had quotas of about 10, and preceded the assumed growth of the norm, which changes their controls by under 1%. The protected runs had quotas of about 20, and emulate shares.
+Random and flipped labels reached a discount of 90% after 21 to 55 steps, and after 4 to 9 in a trained model. A protected node that zeroed its last layer earned 0 to 2%.
+
+Of 492 honest members, one was discounted for its labels: a consenting joiner with a label that no other member had, on synthetic data. Its estimate reached 48%, and its discount 28%. It still earned 119%. The score clears such a member only once it exceeds the random control's by a margin. **This remains open**, and has a test in `tests/known_issues`.
+
+Two clusters on CLINC150 had real shares, vetoes and `exclude_task`, and passed the audit. No honest member's applied samples were discounted. Cells are pay per applied sample, in percent of an honest member's.
+
+| Cluster | Protected: random | Flipped | Random, with 83% vetoes | Consenting: random |
+| --- | --- | --- | --- | --- |
+| Stand-in, 12 members, steps 0 to 304 | 2.9 | 2.2 | 5.9 | 1.9 |
+| Its steps 602 to 903 | 1.6 | 1.3 | 11.1 | 1.2 |
+| MiniLM, 8 members, steps 0 to 80 | 0 | 0 | | 0 |
+
+The member with vetoes had only 27 applied visits in the third month, and the settlement also counts its first month, whose first visits were not yet discounted.
 
 ## The protected norm discount stays
 

@@ -25,6 +25,7 @@ from guildhall.protection.shares import SEED_BYTES
 from tests.accounting.test_discounts import History
 from tests.learning import test_passes as passes
 from tests.learning.test_inspection import read_rows
+from tests.learning.test_label_evidence import RANDOM_LEVEL, RANDOM_SCORE, collect_evidence, compute_fractions
 from tests.support.models import STANDIN_SPEC, create_small_spec
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pay limits miss this case")
@@ -123,3 +124,8 @@ def test_updates_of_a_protected_newcomer_are_not_shrunk_for_its_new_rows():
     history = History(is_protected=1)
     history.add_steps(20, update_norm=0.2)
     assert history.plan_discounts()[0] == 0
+
+
+def test_unseen_labels_that_score_a_little_above_random_ones_are_not_wrong():
+    entries = collect_evidence(label_product=[RANDOM_LEVEL], score=RANDOM_SCORE + 100)
+    assert compute_fractions(entries) < 0.4
