@@ -59,3 +59,17 @@ CPU time on one core of a busy machine:
 | Signing | 84 µs |
 | Verifying a certificate and a statement, once per process | 440 µs |
 
+Edit p99 in `guildhall bench` with 24 members, 48 agents, 100 reads and 5 edits per second, on four saturated cores of a machine with a load average of 55 to 125.
+The runs alternated, and most edits of a member with rules were signed relaxations:
+
+| Seed | Release 0.4.0, ms | With keys, ms |
+| --- | --- | --- |
+| 1 | 156 | 131 |
+| 2 | 354 | 165 |
+| 3 | 87 | 136 |
+
+The noise exceeds any cost of signing, so these runs do not show whether the target of 100 ms holds. The benchmark's editors keep their signing context; the Python client needs two more requests for a relaxation.
+Later runs with 8 members shared their cores with other work. They committed 0.3 to 1.4 steps per second in both releases, and were invalid.
+
+A run with five faults was valid, with 120 signed edits, 18 refused unsigned relaxations and no `profile_refused` entry. One agent logged a refusal. The likely cause is a request that the
+paused worker sent late for an aborted step; a second run did not reproduce it.
