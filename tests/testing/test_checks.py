@@ -230,6 +230,12 @@ def raise_a_label_product(run):
 
 
 @expect_detection("recomputation")
+def lower_an_update_norm(run):
+    for column in "update_norm", "trunk_norm":
+        run.entries[column][run.list_applied_indexes()[0]] *= 0.99
+
+
+@expect_detection("recomputation")
 def apply_update_that_a_rule_rejects(run):
     skills = [task.name for task in run.ledger.creation.manifest.model.tasks]
     for index in run.list_applied_indexes():

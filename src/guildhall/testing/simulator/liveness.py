@@ -7,6 +7,7 @@ import numpy as np
 
 from guildhall.accounting.entries import Entries, Reason, Status, decode_entries
 from guildhall.accounting.records import StepRecord
+from guildhall.formats.entries import create_entries
 from guildhall.testing.checks.progress import PROFILE_SKIP_REASONS
 from guildhall.testing.simulator.cluster import ClusterShape, SimulatedCluster
 from guildhall.testing.simulator.loop import ViolationError
@@ -50,18 +51,26 @@ def _wait_for_every_member(cluster: SimulatedCluster) -> None:
     start_time = cluster.scheduler.now
 
     def has_visited_every_member() -> bool:
-        visited_indexes = set()
+        visited_indexes = _list_unsatisfiable_members(cluster.shape)
         for record in _list_steps_after(cluster, start_time):
             entries = decode_entries(record.entries)
             if not len(_select_misses(cluster, record)):
                 visited_indexes.update(entries["member_index"][entries["sample_count"] > 0].tolist())
-                # That skip is not a miss, so the member's demand cannot be met.
-                visited_indexes.update(
-                    entries["member_index"][entries["reason"] == Reason.SMALL_GROUP].tolist()
-                )
         return len(visited_indexes) == cluster.shape.member_count
 
     _wait_until(cluster, "each member is visited in a step that skips no member", has_visited_every_member)
+
+
+def _list_unsatisfiable_members(shape: ClusterShape) -> set[int]:
+    """Return the members whose min_member_count is not met even if a step visits every member."""
+    entries = create_entries(shape.member_count)
+    entries["member_index"] = range(shape.member_count)
+    entries["status"], entries["reason"] = Status.SKIPPED, Reason.SMALL_GROUP
+    # The protected members are last, and count toward the demands of the others.
+    for row in reversed(range(shape.member_count)):
+        if shape.get_disclosure(row) == "members" or _can_meet_demand(shape, entries, row):
+            entries["status"][row], entries["reason"][row] = Status.APPLIED, Reason.NONE
+    return set(np.flatnonzero(entries["status"] == Status.SKIPPED).tolist())
 
 
 def _list_steps_after(cluster: SimulatedCluster, start_time: float) -> list[StepRecord]:
