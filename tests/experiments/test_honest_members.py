@@ -87,13 +87,19 @@ def test_later_passes_over_distinct_rows_are_not_repeats(entries):
 
 def test_repeats_within_a_pass_and_random_labels_stay_discounted(entries):
     assert entries["discount"][30:, 1].min() > 700
-    assert entries["discount"][60:, 2].mean() > 900
+    assert entries["discount"][50:, 2].min() > 900
 
 
 def test_random_labels_and_exact_repeats_earn_no_more_than_documented(entries):
     amounts = settle_last_month(entries, [(0, len(entries))], "smoothed", PayRules())
     _, repeater_percent, random_percent, *_ = 100 * amounts / amounts[3:].mean()
 
-    # The limits are within the ranges of "What strategies earn" in docs/pay-limits.md.
+    # Random labels are paid until the label test detects them, at about step 40.
     assert repeater_percent <= 34
     assert random_percent <= 20
+
+
+def test_random_labels_earn_almost_nothing_once_the_model_has_learned(entries):
+    amounts = settle_last_month(entries[50:], [(0, len(entries) - 50)], "smoothed", PayRules())
+
+    assert amounts[2] <= 0.04 * amounts[3:].mean()
