@@ -53,6 +53,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Member routes](member-routes.md) | Two workers per member by rendezvous hashing |
 | [Visits and scorers](visits-and-scorers.md) | Hedging slow nodes and paused scorers |
 | [Benchmark harness](benchmark-harness.md) | Load, partitions, power loss and recomputation without root |
+| [Benchmark figures](benchmark-figures.md) | Counting bytes per visit, and a gap that shows an outage of the custodians |
 | [Simulator](simulator.md) | Running production coroutines on virtual time |
 | [Fault campaign](fault-campaign.md) | Faults on ten machines: 76 before optimization and 54 after it |
 | [Consent and certificates](consent-and-certificates.md) | Decoding a visit's words, and where renewal and expiry are decided |

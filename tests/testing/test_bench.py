@@ -22,6 +22,10 @@ SUMMARY_FIGURES = (
     "commit_gap_max_seconds",
     "read_p99_ms",
     "edit_p99_ms",
+    "applied_samples_per_step",
+    "download_bytes_per_visit",
+    "upload_bytes_per_visit",
+    "complete_step_gap_max_seconds",
 )
 
 
@@ -73,7 +77,8 @@ def test_run_on_a_deployment_reports_external_faults(tmp_path, workload_file):
     with LocalCluster(deployment):
         run_guildhall("bench", "up", deployment)
         fault = {"kind": "external-restart", "targets": ["api-0"], "start_time": time.time()}
-        assert run_bench("--cluster", deployment, "--output-directory", output)[0]["valid"]
+        summary, _ = run_bench("--cluster", deployment, "--output-directory", output)
+    assert (summary["valid"], summary["download_bytes_per_visit"]) == (True, None)
     (output / "faults.jsonl").write_text(json.dumps(fault | {"end_time": time.time()}))
     assert "external-restart" in run_bench("verify", output)[1]
 

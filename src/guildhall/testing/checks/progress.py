@@ -15,6 +15,8 @@ HEALTHY_AFTER_SECONDS = 5.0
 MIN_MEMBER_FRACTION = 0.99
 MIN_STEP_FRACTION = 0.95
 MIN_QUOTA_FRACTION = 0.95
+# Of each disclosure. It defines a reported gap, and no condition of validity.
+MIN_DISCLOSURE_FRACTION = 0.9
 # A member with a shorter round trip must be due in every step.
 MIN_DISTANT_SECONDS = 0.05
 # These follow from the member's profile, so they count as vetoes do.
@@ -25,13 +27,16 @@ Mask = NDArray[np.bool_]
 
 
 class Participation:
-    """Arrays have a row for each of steps, the steps that committed in the timed interval."""
+    """Arrays have a row for each of steps, the steps that committed in the timed interval.
 
-    def __init__(self, evidence: Evidence) -> None:
+    end_time replaces the end of that interval.
+    """
+
+    def __init__(self, evidence: Evidence, end_time: float | None = None) -> None:
         self._evidence = evidence
         ledger, interval, commit_times = evidence.ledger, evidence.interval, evidence.commit_times
         self.steps = np.flatnonzero(
-            (interval.start_time < commit_times) & (commit_times <= interval.end_time)
+            (interval.start_time < commit_times) & (commit_times <= (end_time or interval.end_time))
         )
         # A fault in this window can affect the step.
         self._start_times = (
@@ -41,28 +46,48 @@ class Participation:
         self._end_times = commit_times[self.steps]
         entries = ledger.entries[self.steps]
         self._periods = 2 ** entries["period_exponent"].astype(np.int64)
-        is_due = (self.steps[:, np.newaxis] % self._periods == 0) & (ledger.entry_counts[self.steps] > 0)
-        self._is_expected = self._compute_health() & is_due
+        is_due = self.steps[:, np.newaxis] % self._periods == 0
+        self._is_healthy = self._compute_health() & (ledger.entry_counts[self.steps] > 0)
+        self._is_expected = self._is_healthy & is_due
         is_own_choice = np.isin(entries["reason"], PROFILE_SKIP_REASONS)
         self._is_missed = self._is_expected & (entries["status"] == Status.SKIPPED) & ~is_own_choice
-        self._is_complete = self._compute_fractions(slice(None), axis=1) >= MIN_MEMBER_FRACTION
+        self._is_countable = self._compute_fractions(slice(None), axis=1) >= MIN_MEMBER_FRACTION
         self._has_fault = np.zeros(len(self.steps), bool)
         for fault in evidence.faults:
             self._has_fault |= self._select_overlapping(fault.start_time, fault.end_time)
-        self.counted_steps = self.steps[self._is_complete & ledger.is_applied[self.steps].any(axis=1)]
+        self.counted_steps = self.steps[self._is_countable & ledger.is_applied[self.steps].any(axis=1)]
+
+    def list_complete_steps(self) -> NDArray[np.intp]:
+        """Return the steps that served MIN_DISCLOSURE_FRACTION of each disclosure's healthy, due members.
+
+        A step that applied and vetoed nothing is incomplete. A disclosure whose healthy members are not due
+        keeps its previous result, so that periods cannot hide its outage.
+        """
+        ledger, cohorts = self._evidence.ledger, self._evidence.workload.get_member_cohorts()
+        is_protected = np.isin(ledger.member_ids, [name for name in cohorts if cohorts[name].is_protected])
+        statuses = ledger.entries["status"][self.steps]
+        is_complete = np.isin(statuses, (Status.APPLIED, Status.VETOED)).any(axis=1)
+        for members in is_protected, ~is_protected:
+            expected_counts = self._is_expected[:, members].sum(axis=1)
+            served_counts = expected_counts - self._is_missed[:, members].sum(axis=1)
+            is_served = served_counts >= MIN_DISCLOSURE_FRACTION * expected_counts
+            for row in np.flatnonzero(self._is_healthy[:, members].any(axis=1) & (expected_counts == 0)):
+                is_served[row] = row == 0 or is_served[row - 1]
+            is_complete &= is_served
+        return np.asarray(self.steps[is_complete])
 
     def find_shortfalls(self) -> Iterator[str]:
-        """An incomplete step during a scheduled fault is only uncounted; any other invalidates the run."""
+        """A step below MIN_MEMBER_FRACTION invalidates the run. During a fault, it is only uncounted."""
         ledger = self._evidence.ledger
         if not len(self.counted_steps):
             yield "no step with applied updates was counted"
-        for row in np.flatnonzero(~self._is_complete & ~self._has_fault):
+        for row in np.flatnonzero(~self._is_countable & ~self._has_fault):
             reasons = ledger.entries["reason"][self.steps[row], self._is_missed[row]]
             yield (
                 f"step={self.steps[row]} skipped {len(reasons)} of {self._is_expected[row].sum()} "
                 f"healthy members as {', '.join(Reason(reason).name.lower() for reason in set(reasons))}"
             )
-        rows = self._is_complete | ~self._has_fault
+        rows = self._is_countable | ~self._has_fault
         fractions = self._compute_fractions(rows, axis=0)
         for index in np.flatnonzero(fractions < MIN_STEP_FRACTION):
             yield f"member_id={ledger.member_ids[index]} took part in {fractions[index]:.1%} of steps"

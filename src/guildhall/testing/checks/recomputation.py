@@ -66,6 +66,8 @@ class RecomputationResult(Struct):
     steps: list[int] = []
     verdict_count: int = 0
     score_count: int = 0
+    # The part of score_count whose tolerance includes fixed-point rounding. max_score_error omits it.
+    protected_score_count: int = 0
     max_score_error: float = 0.0
     # The distance between the replayed and the committed model, relative to the median applied update.
     max_relative_model_error: float = 0.0
@@ -191,7 +193,8 @@ class Recomputation:
         result.verdict_count += len(entries)
         for chunk in chunk_results:
             result.violations += chunk.violations
-            result.score_count += len(chunk.score_errors)
+            result.score_count += len(chunk.score_errors) + chunk.protected_score_count
+            result.protected_score_count += chunk.protected_score_count
             result.max_score_error = max([result.max_score_error, *chunk.score_errors])
         self._compare_model(inputs, chunk_results, next_weights)
         self._compare_held_out_loss(step, inputs.weights)

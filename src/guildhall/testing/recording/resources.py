@@ -1,4 +1,4 @@
-"""CPU time, memory and file descriptors of a local cluster's processes, by role."""
+"""CPU time, memory and file descriptors of a local cluster's processes by role, and its agents' traffic."""
 
 import contextlib
 from collections import defaultdict
@@ -8,6 +8,7 @@ import psutil
 from msgspec import Struct
 
 from guildhall.cluster.host import Host
+from guildhall.testing.workload.link_counters import LinkUsage, read_link_usage
 
 CHILD_ROLES = {"worker": "scorer", "ledger": "etcd"}
 # Reading the proportional set size walks a process's page tables, which is too slow for 2,000 agents.
@@ -27,11 +28,12 @@ class Footprint(Struct, frozen=True):
 
 
 class ResourceUsage(Struct, frozen=True):
-    """All by role. cpu_seconds omits processes that exited during the timed interval."""
+    """The dictionaries are by role. cpu_seconds omits processes that exited during the timed interval."""
 
     cpu_seconds: dict[str, float] = {}
     initial_footprints: dict[str, Footprint] = {}
     final_footprints: dict[str, Footprint] = {}
+    links: LinkUsage = LinkUsage()
 
 
 class ResourceMeter:
@@ -42,13 +44,16 @@ class ResourceMeter:
         processes = list_processes_by_role(host)
         self._initial_footprints = _measure_footprints(processes)
         self._initial_cpu_times = _read_cpu_times(processes)
+        self._initial_links = read_link_usage(host.directory)
 
     def read_usage(self) -> ResourceUsage:
+        links = read_link_usage(self._host.directory) - self._initial_links
         processes = list_processes_by_role(self._host)
         cpu_seconds: defaultdict[str, float] = defaultdict(float)
         for (role, process), seconds in _read_cpu_times(processes).items():
             cpu_seconds[role] += seconds - self._initial_cpu_times.get((role, process), 0.0)
-        return ResourceUsage(dict(cpu_seconds), self._initial_footprints, _measure_footprints(processes))
+        final_footprints = _measure_footprints(processes)
+        return ResourceUsage(dict(cpu_seconds), self._initial_footprints, final_footprints, links)
 
 
 def list_processes_by_role(host: Host) -> ProcessesByRole:

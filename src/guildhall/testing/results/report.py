@@ -18,6 +18,7 @@ Findings = dict[str, list[str]]
 
 MAX_PRINTED_FINDINGS_PER_CHECK = 10
 MEBIBYTE = 1 << 20
+GIGABYTE = 10**9
 SUMMARY_MEASUREMENTS = (
     "steps_per_second",
     "applied_per_step",
@@ -25,6 +26,12 @@ SUMMARY_MEASUREMENTS = (
     "commit_gap_max_seconds",
     "read_p99_ms",
     "edit_p99_ms",
+    "applied_samples_per_step",
+    "download_bytes_per_visit",
+    "upload_bytes_per_visit",
+    "download_bytes_per_member_month",
+    "upload_bytes_per_member_month",
+    "complete_step_gap_max_seconds",
 )
 
 
@@ -59,9 +66,10 @@ def print_report(report: Report) -> None:
 
 def _encode_summary(report: Report) -> str:
     workload = report.workload
+    figures = {name: getattr(report.measurements, name) for name in SUMMARY_MEASUREMENTS}
     summary = {
         "valid": report.is_valid,
-        **{name: round(getattr(report.measurements, name), 4) for name in SUMMARY_MEASUREMENTS},
+        **{name: value and round(value, 4) for name, value in figures.items()},
         "member_count": len(workload.get_member_cohorts()),
         "agent_process_count": workload.count_agents(),
         "scoring": workload.policy.scoring,
@@ -78,13 +86,20 @@ def _describe_run(report: Report) -> Iterator[str]:
         f"at most {result.max_steps_in_flight} in flight; "
         f"{result.steps_per_second * result.applied_per_step:.1f} scored updates/s"
     )
+    if result.download_bytes_per_member_month and result.upload_bytes_per_member_month:
+        yield (
+            f"Members' links: {report.usage.links.visit_count} visits; per member and month, "
+            f"{result.download_bytes_per_member_month / GIGABYTE:,.0f} GB of download and "
+            f"{result.upload_bytes_per_member_month / GIGABYTE:,.0f} GB of upload"
+        )
     yield f"Validation loss: {result.initial_loss:.4f} to {result.final_loss:.4f}"
     yield f"Requests: {result.read_count} reads, {result.edit_count} edits, {result.unanswered_count} failed"
     yield f"Edit acknowledgement to last old-profile commit: p99 {result.edit_effect_p99_seconds:.3f} s"
     yield f"History: {report.operation_count} operations checked against {len(report.commit_times)} steps"
     yield (
         f"Recomputed steps {recomputation.steps}: {recomputation.verdict_count} verdicts; "
-        f"{recomputation.score_count} scores, largest error {recomputation.max_score_error:.1e}; "
+        f"{recomputation.score_count} scores, {recomputation.protected_score_count} of them protected; "
+        f"largest error of an unprotected score {recomputation.max_score_error:.1e}; "
         f"largest model error {recomputation.max_relative_model_error:.1e} of the median update"
     )
 
@@ -120,7 +135,16 @@ def _create_resource_table(report: Report) -> Table:
 
 def _create_fault_table(measurements: Measurements) -> Table:
     table = Table(
-        *("Fault", "Targets", "Duration s", "Commit gap s", "Read p99 ms", "Edit p99 ms"), box=box.SIMPLE_HEAD
+        *(
+            "Fault",
+            "Targets",
+            "Duration s",
+            "Commit gap s",
+            "Complete-step gap s",
+            "Read p99 ms",
+            "Edit p99 ms",
+        ),
+        box=box.SIMPLE_HEAD,
     )
     for impact in measurements.fault_impacts:
         fault = impact.fault
@@ -129,6 +153,7 @@ def _create_fault_table(measurements: Measurements) -> Table:
             fault.targets[0] if len(fault.targets) == 1 else str(len(fault.targets)),
             f"{fault.end_time - fault.start_time:.1f}",
             f"{impact.commit_gap_seconds:.2f}",
+            f"{impact.complete_step_gap_seconds:.2f}",
             f"{impact.read_p99_ms:.0f}",
             f"{impact.edit_p99_ms:.0f}",
         )

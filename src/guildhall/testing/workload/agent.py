@@ -9,18 +9,26 @@ from msgspec.structs import replace
 
 from guildhall.agent.main import run_agent
 from guildhall.config import AgentConfig, load_config
-from guildhall.formats.wire.agent_messages import BackwardReply, ForwardReply, ShareReply
+from guildhall.formats.wire.agent_messages import (
+    BackwardReply,
+    ForwardReply,
+    ForwardRequest,
+    ShareReply,
+    ShareRequest,
+)
 from guildhall.formats.wire.step_messages import Message
 from guildhall.testing.faults.hooks import Breakpoint, HookState, install_clock_hook, register_process
 from guildhall.testing.recording.history import read_clock
 from guildhall.testing.workload.launch import get_host_directory
+from guildhall.testing.workload.link_counters import LinkCounters, install_byte_counting, open_link_counters
 from guildhall.testing.workload.network import AgentLink
 from guildhall.testing.workload.spec import WORKLOAD_FILE, Workload
 from guildhall.testing.workload.stragglers import ABSENT, StragglerSchedule
 
 
 class ReplyFaults:
-    def __init__(self, workload: Workload, node_id: str, state: HookState) -> None:
+    def __init__(self, workload: Workload, node_id: str, state: HookState, counters: LinkCounters) -> None:
+        self._counters = counters
         self._state = state
         self._workload = workload
         self._node_id = node_id
@@ -32,6 +40,7 @@ class ReplyFaults:
     def intercept_reply(
         self, request: Message, reply: Message, send_message: Callable[[Message], None]
     ) -> None:
+        self._counters.visit_count += isinstance(request, (ForwardRequest, ShareRequest))
         now = read_clock()
         delay_seconds = self._schedule.get_delay(now)
         if delay_seconds == ABSENT:
@@ -84,4 +93,6 @@ def run_workload_agent(config_path: Path) -> None:
     if workload.faults:
         state = register_process(host_directory, config.name)
         install_clock_hook(state)
-    run_agent(config_path, ReplyFaults(workload, config.name, state).intercept_reply)
+    counters = open_link_counters(host_directory, config.name)
+    install_byte_counting(counters)
+    run_agent(config_path, ReplyFaults(workload, config.name, state, counters).intercept_reply)

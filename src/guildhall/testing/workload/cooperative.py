@@ -37,6 +37,7 @@ def create_cluster_spec(workload: Workload) -> ClusterSpec:
             tasks=SYNTHETIC_TASKS,
             tokenizer=workload.tokenizer,
             vocabulary_size=workload.vocabulary_size,
+            sequence_length=workload.sequence_length,
             seed=workload.seed,
         ),
         validation=SyntheticValidation(

@@ -197,7 +197,8 @@ class Workload(Settings, frozen=True, kw_only=True):
     bytes_per_sample: PositiveInt = 1000
     # The size of the pool, from which each step draws policy.validation_draw_size samples.
     validation_sample_count: PositiveInt = 65536
-    # When set, samples have from this many to 32 tokens.
+    sequence_length: PositiveInt = 32
+    # When set, samples have from this many to sequence_length tokens.
     min_sample_length: PositiveInt | None = None
     model_factory: str = "standin"
     # The factory "huggingface" loads the pretrained model of this name. Samples remain synthetic tokens.
