@@ -61,6 +61,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Noise floor](noise-floor.md) | Supplementary noise instead of withheld steps, and the norm limits that hide a newcomer |
 | [Library assumptions](library-assumptions.md) | Where Python, uvicorn, PyTorch and float32 behaved differently than assumed |
 | [Strict fault tests](strict-fault-tests.md) | Restoring loosened checks, and running the regression tests on the release that had the faults |
+| [Independent check of 0.5.0](independent-check-0.5.md) | Faults aimed at the noise floor, keys, proofs and rule 3, and the checks that were tightened |
 | [Test suite time](test-suite-time.md) | Where the tests spend CPU time on two cores |
 
 ## Speed and scale

@@ -17,5 +17,7 @@ One without a loss could thus be committed, and every later step then failed wha
 a member that is blamed wrongly, which can happen if the cause is transient, or if the real one is not due in the trial steps.
 
 **What remains.** The search starts again under another leader. A model whose loss is undefined on only a few samples can be committed; training then pauses at the next step that needs them.
+Two steps also clear a member whose updates are only sometimes harmful. In 5,000 simulated steps with 10 or 100 members, the worst affected other member missed 12% of the steps if 5% of
+those updates were harmful, and 29 to 36% if 30% were. In the second case, 6 and 47 others were quarantined.
 
 **Tests.** `tests/orchestrator/test_undefined_loss.py` and `tests/testing/simulator/test_undefined_loss.py`.

@@ -1,7 +1,12 @@
+import errno
+from types import SimpleNamespace
+from unittest import mock
+
 import pytest
 
 from guildhall.errors import InvalidInputError, UnsupportedFormatError
 from guildhall.proofs import visit_log
+from guildhall.proofs.verification.node_logs import NodeLogCheck
 from guildhall.proofs.visit_log import LoggedVisit, VisitLog, list_log_files, read_log_file
 
 
@@ -57,6 +62,23 @@ def test_unwritable_log_delays_no_visit_and_resumes_in_a_new_file(tmp_path, monk
 
     assert "cannot write the visit log" in caplog.text
     assert read_steps(directory) == [[2]]
+
+
+@pytest.mark.parametrize(("is_disk_full", "expected_status"), [(True, "warning"), (False, "failed")])
+def test_entry_after_the_last_row_is_a_violation_unless_a_write_has_failed(
+    tmp_path, is_disk_full, expected_status
+):
+    log = VisitLog(tmp_path)
+    log.append_visit(LoggedVisit(1, 3, 8, 8, 0))
+    if is_disk_full:
+        log._file = mock.Mock(wraps=log._file, **{"write.side_effect": OSError(errno.ENOSPC, "disk full")})
+        log.append_visit(LoggedVisit(2, 3, 16, 8, 0))
+    log.close()
+
+    check = NodeLogCheck("node", tmp_path, 0, lambda _: ())
+    visit = SimpleNamespace(node_id="node", node_index=3, sample_start=16, sample_count=8, attempt=0)
+    check.add_entry(SimpleNamespace(status="applied", step=2, profile_version=0, path=[visit]), {})
+    assert check.create_check().status == expected_status
 
 
 def test_value_that_no_entry_can_have_fails_the_visit(tmp_path):

@@ -80,7 +80,12 @@ class VisitLog:
         except OSError as error:
             logger.warning("cannot write the visit log in %s: %s", self._directory, error)
             self._retry_time = time.monotonic() + RETRY_INTERVAL_SECONDS
+            has_rows = self._byte_count > 0
             self.close()
+            if has_rows:
+                # An empty last file tells a reader that rows are missing. It needs no data block.
+                with contextlib.suppress(OSError):
+                    self._create_file().close()
 
     def close(self) -> None:
         if self._file:

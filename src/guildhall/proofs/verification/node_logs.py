@@ -25,7 +25,8 @@ class NodeLogCheck:
     """Create it after the checkpoint was signed, so that the log has all of its steps.
 
     Between two files, the node may have lost rows with its disk or in a power loss, so an entry without a row
-    is only unconfirmed there. Within a file and after the last one, it is a violation.
+    is only unconfirmed there. Within a file and after the last one, it is a violation, unless the last file
+    is empty, which follows a failed write.
     """
 
     def __init__(
@@ -36,12 +37,13 @@ class NodeLogCheck:
         self.start_step = start_step
         self._log_directory = log_directory
         self._complete_ranges: list[tuple[float, float]] = []
-        tables = [np.zeros(0, VISIT_DTYPE)]
+        rows = np.zeros(0, VISIT_DTYPE)
+        tables = [rows]
         for rows in map(read_log_file, list_log_files(log_directory)):
             if len(rows):
                 self._complete_ranges.append((int(rows["step"].min()), int(rows["step"].max())))
                 tables.append(rows[rows["step"] >= start_step])
-        if self._complete_ranges:
+        if len(rows):
             self._complete_ranges.append((self._complete_ranges[-1][1], np.inf))
         rows = np.concatenate(tables)
         self._rows = rows[rows["step"].argsort()]
@@ -76,7 +78,7 @@ class NodeLogCheck:
         if steps := self._unconfirmed_steps:
             detail += (
                 f"; {self._log_directory} does not cover {_describe_steps(steps)}, which can follow from an "
-                "upgrade, a replaced disk or a power loss"
+                "upgrade, a full or replaced disk, or a power loss"
             )
         return Check(name, "warning" if steps else "ok", detail)
 
