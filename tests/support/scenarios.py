@@ -168,7 +168,7 @@ def run_verified_scenario(directory, workload, scenario, final_step_count=0, max
     losses = evidence.ledger.validation_losses[: LOSS_TARGET_VERSION + 1]
     assert statistics.median(losses[-20:]) < max_median_loss
     assert report.measurements.read_count and report.measurements.edit_count
-    assert report.recomputation.score_count
+    assert report.recomputation.score_count > report.recomputation.protected_score_count
     assert {fault.kind for fault in faults} == {f"{fault.kind} {fault.role}" for fault in workload.faults}
     assert all(any(fault.effects.values()) for fault in faults), faults
     return {fault.kind: fault.effects for fault in faults}
