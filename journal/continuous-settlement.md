@@ -9,6 +9,8 @@ Version 3 makes the steps harmless instead. [Settlement formulas](../docs/settle
 Version 2 had five jumps: a month with one step took the largest multiplier, that step decided who counted as a member, a month entered the twentieth whole,
 one sample could move a median to the next member, and a member's rate was compared with steps that it had no part in.
 
+[A later fix](bug-pay-varied-by-chance.md) widened the tolerance, and has newer figures for noise, pay and time.
+
 ## Options
 
 We tuned on six runs of a prototype's training loop (seeds 11 to 13, CLINC150 and unlimited synthetic rows, about 60 members), whose entries were settled by the product's code.

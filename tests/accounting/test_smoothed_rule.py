@@ -24,7 +24,7 @@ def compute_relative_pay(*months, **options):
 
 def test_learning_month_pays_by_score_beyond_the_tolerance():
     month = [create_step([1000] * 7 + [0, 400, 90_000, -300])]
-    assert compute_relative_pay(month) == [100] * 7 + [0, 50, 120, 0]
+    assert compute_relative_pay(month) == [100] * 7 + [0, 60, 120, 0]
     assert list(settle_months(month).excess_scores) == [MEMBER_IDS[9]]
 
 
@@ -53,6 +53,21 @@ def test_negative_rate_after_convergence_costs_only_beyond_the_members_own_noise
     rates = [10, -10] * 20
     month = [create_step([*(sign * np.array(rates)), sign * noise - 500]) for sign in (1, -1)] * 50
     assert compute_relative_pay(month)[-1] == expected_percent
+
+
+def test_rare_task_with_two_thirds_of_the_median_rate_is_paid_in_full():
+    assert compute_relative_pay([create_step([900] * 8 + [600])]) == [100] * 9
+
+
+def test_equal_members_differ_little_by_chance_whatever_their_number_of_applied_steps():
+    """The last member vetoes nine of ten updates. A score's standard deviation is twice its mean."""
+    percentages = []
+    for seed in range(20):
+        all_rates = np.random.default_rng(seed).normal(1000, 2000, (200, 9))
+        month = [create_step(rates, vetoed=[8] if step % 10 else []) for step, rates in enumerate(all_rates)]
+        percentages.append(get_percentages(settle_months(month, max_rate_percent=None), 9) * ([1] * 8 + [10]))
+    ratios = percentages / np.median(percentages, axis=1, keepdims=True)
+    assert 0.85 <= ratios.min() <= ratios.max() <= 1.15
 
 
 def test_useless_member_among_three_earns_nothing():

@@ -227,7 +227,7 @@ async def test_distant_member_pays_only_for_the_due_steps_that_it_misses():
 @pytest.mark.parametrize(
     ("columns", "expected_costs"),
     [
-        ({"score": SCORE * 2 // 5}, {"score": 50_000}),
+        ({"score": SCORE * 2 // 5}, {"score": 40_000}),
         ({"score": 2 * SCORE}, {"rate_limit": 80_000, "score": -100_000}),
         ({"sample_count": QUOTA // 2, "score": SCORE // 2}, {"data_size": 50_000}),
         (

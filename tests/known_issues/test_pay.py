@@ -22,11 +22,13 @@ from guildhall.learning.validation_pool import combine_parts, split_draw
 from guildhall.models.factory import build_model
 from guildhall.protection.projections import NORM_TOLERANCE_FACTOR, Projector, estimate_norm
 from guildhall.protection.shares import SEED_BYTES
+from tests.accounting.test_continuity import MAX_PERCENT_PER_STEP
 from tests.accounting.test_discounts import History
 from tests.learning import test_passes as passes
 from tests.learning.test_inspection import read_rows
 from tests.learning.test_label_evidence import RANDOM_LEVEL, RANDOM_SCORE, collect_evidence, compute_fractions
 from tests.support.models import STANDIN_SPEC, create_small_spec
+from tests.support.random_steps import create_step, get_percentages, settle_months
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pay limits miss this case")
 
@@ -129,3 +131,15 @@ def test_updates_of_a_protected_newcomer_are_not_shrunk_for_its_new_rows():
 def test_unseen_labels_that_score_a_little_above_random_ones_are_not_wrong():
     entries = collect_evidence(label_product=[RANDOM_LEVEL], score=RANDOM_SCORE + 100)
     assert compute_fractions(entries) < 0.4
+
+
+def test_one_of_three_members_gains_at_most_15_percent_by_training_alone():
+    shared, alone = [create_step([1000] * 3)] * 300, [create_step([1000] * 3, absent=[1, 2])] * 600
+    assert 3 * get_percentages(settle_months(shared + alone), 1)[0] <= 115
+
+
+def test_one_step_moves_little_if_the_only_remaining_member_is_small_and_repeats_its_rows():
+    columns = {"rates": [1000] * 2, "quotas": [2, 32], "update_norm": np.sqrt([0.1, 32])}
+    shared, after_departure = [create_step(**columns)] * 300, [create_step(**columns, departed=[1])]
+    first, second = (get_percentages(settle_months(shared, after_departure * n), 1)[0] for n in (99, 100))
+    assert abs(second - first) <= MAX_PERCENT_PER_STEP

@@ -7,7 +7,7 @@ from fractions import Fraction
 
 from guildhall.accounting.month_totals import MonthTotals
 
-# A member's value reaches 0 no sooner than this many tolerances below the median rate.
+# A member's value reaches 0 no sooner than this many deviations below the median rate.
 MIN_SCALE_DEVIATIONS = 5
 # This many tolerances of a negative rate cost nothing further. A converged model has memorized the earlier
 # members' rows, so a new member's scores have several times their noise.
@@ -44,15 +44,18 @@ def compute_weight(months: Sequence[MonthValues], member_id: str, is_limited: bo
     )
 
 
-def value_rate(rate: Fraction, median_rate: Fraction, tolerance: Fraction, own_noise: int = 0) -> Fraction:
-    """Return the value of an applied sample: 1 within tolerance of median_rate, and never negative.
+def value_rate(
+    rate: Fraction, median_rate: Fraction, deviation: Fraction, min_tolerance: int = 0
+) -> Fraction:
+    """Return the value of an applied sample: 1 within the tolerance of median_rate, and never negative.
 
     While the model learns, scale is the median rate, so a rate of 0 has value 0. After convergence the
     deviations are noise that exceeds the median rate, and the larger scale moves every value toward 1.
     """
-    scale = max(abs(median_rate), MIN_SCALE_DEVIATIONS * tolerance)
+    scale = max(abs(median_rate), MIN_SCALE_DEVIATIONS * deviation)
+    tolerance = max(deviation, Fraction(min_tolerance))
     difference = rate - min(max(rate, median_rate - tolerance), median_rate + tolerance)
     shortfall = max(Fraction(0), min(Fraction(0), median_rate - tolerance) - rate)
-    difference += min(shortfall, IGNORED_NEGATIVE_DEVIATIONS * max(tolerance, Fraction(own_noise)))
+    difference += min(shortfall, IGNORED_NEGATIVE_DEVIATIONS * tolerance)
     # scale is 0 only if most scores are exactly 0, and the rate then has no unit.
     return max(Fraction(0), 1 + difference / (scale - tolerance)) if scale else Fraction(1)

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from fractions import Fraction
 
 from guildhall.accounting.month_totals import MonthTotals
-from guildhall.accounting.month_values import MIN_SCALE_DEVIATIONS, MonthValues, value_rate
+from guildhall.accounting.month_values import MonthValues, value_rate
 from guildhall.accounting.weighted_totals import FULL_STEP_WEIGHT, MemberTotals
 
 # A month counts this many times, less the sizes of the later months.
@@ -19,8 +19,10 @@ MIN_PERIOD_WEIGHT = 100 * FULL_STEP_WEIGHT
 FULL_MONTH_FRACTION = Fraction(1, 10)
 # A member's samples count less if its relative norm is below this fraction of the lowest ordinary one.
 MIN_NORM_FRACTION = Fraction(1, 5)
-# Chance explains this many mean absolute errors of a rate. More would hide random labels in a first month.
-NOISE_ERROR_COUNT = 2
+# Chance explains this many mean absolute errors of a rate. Scores have heavy tails, so 2 is too few.
+NOISE_ERROR_COUNT = 3
+# Honest data on a rare task differs from the median rate by up to 1 / this of it.
+MIN_TOLERANCE_DIVISOR = 3
 # Rates and relative norms are floored to multiples of its inverse.
 PRECISION = 10**15
 
@@ -85,18 +87,17 @@ def _value_month(
     mean_rate = PRECISION * totals.cooperative.score // sum(votes.values())
     rates = {key: mean_rate + PRECISION * each.excess_score // each.applied for key, each in members.items()}
     median_rate = _compute_band_mean(rates, votes)
-    noises = {key: _estimate_noise(each, totals.cooperative.weight) for key, each in members.items()}
-    tolerance = max(
-        _compute_median_deviation(rates, median_rate, votes),
-        _compute_band_mean(noises, votes),
-        # Honest data on other tasks differs by this much, and a larger tolerance would widen the scale.
-        abs(median_rate) // MIN_SCALE_DEVIATIONS,
-    )
+    noises = {key: _estimate_noise(each) for key, each in members.items()}
+    deviation = max(_compute_median_deviation(rates, median_rate, votes), _compute_band_mean(noises, votes))
     novelty_factors = _compute_novelty_factors(members, votes)
     values, limited_values = {}, {}
     for member_id, member in members.items():
         value = limited_value = member.applied * value_rate(
-            Fraction(rates[member_id]), Fraction(median_rate), Fraction(tolerance), noises[member_id]
+            Fraction(rates[member_id]),
+            Fraction(median_rate),
+            # The rate of a member with few applied steps is noisier than the others'.
+            Fraction(max(deviation, noises[member_id])),
+            abs(median_rate) // MIN_TOLERANCE_DIVISOR,
         )
         if max_rate_percent:
             # Vetoed samples count, because a rule that withholds a member's worst updates raises its rate.
@@ -115,10 +116,10 @@ def _compute_median_deviation(rates: Mapping[str, int], median_rate: int, votes:
     return _compute_band_mean({key: abs(rate - median_rate) for key, rate in rates.items()}, limited_votes)
 
 
-def _estimate_noise(member: MemberTotals, weight: int) -> int:
+def _estimate_noise(member: MemberTotals) -> int:
     """Return the difference of a rate that chance explains. A few members' rates alone can coincide."""
     spread = PRECISION * (member.absolute_excess - abs(member.excess_score)) // member.applied
-    root_of_weight = math.isqrt(FULL_STEP_WEIGHT * max(FULL_STEP_WEIGHT, weight))
+    root_of_weight = math.isqrt(FULL_STEP_WEIGHT * max(FULL_STEP_WEIGHT, member.applied_weight))
     return NOISE_ERROR_COUNT * FULL_STEP_WEIGHT * spread // root_of_weight
 
 

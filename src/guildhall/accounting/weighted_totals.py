@@ -33,6 +33,8 @@ class MemberTotals(NamedTuple):
     step_count: int = 0
     # The average quota of those steps.
     enrollment: int = 0
+    # The number of applied entries.
+    applied_weight: int = 0
     # Samples, each counted DISCOUNT_SCALE minus its sample discount times.
     applied: int = 0
     vetoed: int = 0
@@ -92,6 +94,7 @@ class WeightedTotals:
         step.members[:, entries["member_index"]] = (
             np.ones_like(applied),
             np.full_like(applied, weight * average_quota),
+            weight * is_applied,
             weight * applied,
             weight * (counts - applied) * (entries["status"] == Status.VETOED),
             scores - expected_scores,

@@ -14,6 +14,7 @@ from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.member_history import find_unindexed_segment, index_segment
 from guildhall.ledger.replica.queries import answer_query
 from guildhall.ledger.replication import replica_messages as messages
+from guildhall.ledger.store.state import decode_snapshot
 from guildhall.ledger.store.step_store import StepStore
 from tests.support.replica_chain import Chain, create_member_changes
 
@@ -65,6 +66,14 @@ def test_balances_equal_the_sum_of_the_entries(history, chain, version):
     assert [balances.get_totals(index) for index in range(4)] == [
         chain.sum_scores(index, version) for index in range(4)
     ]
+
+
+def test_state_of_a_month_end_is_replayed_once(history, chain, monkeypatch):
+    request = messages.GetSnapshot(chain.head, 777)
+    snapshot = answer_query(history, request)
+    assert decode_snapshot(snapshot).encoded_record == chain.payloads[777].record
+    monkeypatch.setattr(history, "read_snapshot", lambda _: pytest.fail("the state was replayed again"))
+    assert answer_query(history, request) == snapshot
 
 
 def test_every_profile_version_is_retrievable(history, chain):

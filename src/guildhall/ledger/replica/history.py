@@ -21,7 +21,7 @@ from guildhall.ledger.store.layout import (
 from guildhall.ledger.store.ledger_retention import create_retention
 from guildhall.ledger.store.member_index import MemberIndex
 from guildhall.ledger.store.retention import Retention, is_loss_tolerated
-from guildhall.ledger.store.state import LedgerState, SnapshotSummary, advance_state
+from guildhall.ledger.store.state import LedgerState, SnapshotSummary, advance_state, encode_snapshot
 from guildhall.ledger.store.step_store import Prefix, StepStore
 
 # Only a sealed segment's record locations and snapshot summary are cached: 19 KB at 400 members. Its records
@@ -29,6 +29,9 @@ from guildhall.ledger.store.step_store import Prefix, StepStore
 CACHED_SEGMENT_COUNT = 32
 # Most entry listings, of whichever member, cover the latest steps.
 CACHED_STEP_COUNT = 64
+# Every preview, settlement and breakdown reads the state at the end of each counted month, and replaying one
+# takes up to 0.5 s at 400 members. Its encoded form has 200 KB.
+CACHED_SNAPSHOT_COUNT = 32
 # The later segments that one read may verify to link its segment to the head. Repair verifies all of them.
 MAX_LINKED_SEGMENTS_PER_READ = 64
 
@@ -55,6 +58,10 @@ class History:
         self._restored_version = 0
         self._pending_assets: frozenset[str] = frozenset()
         self._get_cached_step = functools.lru_cache(CACHED_STEP_COUNT)(self.decode_step)
+        # The hash of the last record identifies the history.
+        self._get_replayed_snapshot = functools.lru_cache(CACHED_SNAPSHOT_COUNT)(
+            lambda model_version, _last_hash: encode_snapshot(self._replay_state(model_version))
+        )
         self.get_summary = functools.lru_cache(CACHED_SEGMENT_COUNT)(self.read_summary)
         self._get_locations = functools.lru_cache(CACHED_SEGMENT_COUNT)(
             lambda segment_index: locate_records(self.read_sealed_segment(segment_index))
@@ -104,6 +111,11 @@ class History:
 
     def get_state(self, model_version: int) -> LedgerState:
         return self.core.get_state(model_version) or self._replay_state(model_version)
+
+    def get_encoded_state(self, model_version: int) -> bytes:
+        if state := self.core.get_state(model_version):
+            return encode_snapshot(state)
+        return self._get_replayed_snapshot(model_version, compute_sha256(self.get_record(model_version)))
 
     def get_record(self, model_version: int) -> bytes:
         """Return the encoded record that created model_version."""

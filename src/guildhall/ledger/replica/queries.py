@@ -7,7 +7,6 @@ from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.member_history import find_profile, get_rest_of_segment, list_member_entries
 from guildhall.ledger.replica.read_scheduler import ReadCost
 from guildhall.ledger.replication import replica_messages as messages
-from guildhall.ledger.store.state import encode_snapshot
 
 
 def classify_query(history: History, request: messages.ReadRequest) -> ReadCost:
@@ -39,7 +38,7 @@ def answer_query(history: History, request: messages.ReadRequest) -> object:
         case messages.GetBlob(_, version, kind):
             return history.read_blob(_check_version(head, version), kind)
         case messages.GetSnapshot(_, version):
-            return encode_snapshot(history.get_state(_check_version(head, version)))
+            return history.get_encoded_state(_check_version(head, version))
         case messages.GetControlState():
             return history.get_state(head.model_version).control
         case messages.GetProgress():

@@ -21,6 +21,7 @@ class _Sums(NamedTuple):
 
     total: Counter[str]
     enrollment: Counter[str]
+    applied_weight: Counter[str]
     applied: Counter[str]
     vetoed: Counter[str]
     score: Counter[str]
@@ -95,6 +96,7 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Su
                 sums.vetoed[key] += weight * paid_count
             if status == Status.APPLIED:
                 ratio = min(5000, int(1000 * (norm**2 / count) / median_square)) if median_square else 1000
+                sums.applied_weight[key] += weight
                 sums.applied[key] += weight * paid_count
                 excess = weight * score - weight * paid_count * total_score // total_count
                 sums.score[key] += excess
@@ -134,17 +136,17 @@ def _value_month(month: _Sums, max_rate_percent: int | None) -> dict[str, int]:
     median = _average_band(rates, applied, 40)
     deviations = {key: abs(rate - median) for key, rate in rates.items()}
     votes = {key: min(Fraction(applied[key]), Fraction(applied.total() - applied[key], 4)) for key in applied}
-    tolerance = max(abs(median) // 5, _average_band(deviations, votes, 40))
     spreads = {key: 10**15 * (month.spread[key] - abs(month.score[key])) // applied[key] for key in applied}
-    root = math.isqrt(1000 * max(1000, month.total["weight"]))
-    noises = {key: 2000 * spread // root for key, spread in spreads.items()}
-    tolerance = max(tolerance, _average_band(noises, applied, 40))
-    scale = max(abs(median), 5 * tolerance)
+    roots = {key: math.isqrt(1000 * max(1000, month.applied_weight[key])) for key in applied}
+    noises = {key: 3000 * spread // roots[key] for key, spread in spreads.items()}
+    common_deviation = max(_average_band(deviations, votes, 40), _average_band(noises, applied, 40))
     norms = {key: 10**15 * month.norm[key] // applied[key] for key in applied}
     low_norm = _average_band(norms, applied, 10)
     values = {}
     for key in rates:
-        rate = max(rates[key], min(0, median, rates[key] + 10 * max(tolerance, noises[key])))
+        deviation = max(common_deviation, noises[key])
+        scale, tolerance = max(abs(median), 5 * deviation), max(deviation, abs(median) // 3)
+        rate = max(rates[key], min(0, median, rates[key] + 10 * tolerance))
         change = Fraction(max(0, abs(rate - median) - tolerance), scale - tolerance) if scale else Fraction(0)
         value = max(Fraction(0), applied[key] * (1 + change if rate > median else 1 - change))
         if max_rate_percent:
