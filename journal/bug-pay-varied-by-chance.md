@@ -27,9 +27,9 @@ Cells are percent of an honest founder's pay per sample.
 | Lowest joiner | 87 | 89 | 89 | 98 |
 | Highest member with random labels, learning month | 15 | 15 | 16 | 16 |
 | Hard rows, lowest mean in a learning month | 111 | 111 | 104 | 104 |
-| Partly wrong labels, converged month on synthetic rows | 30 | 30 | 30 | 70 |
+| Partly wrong labels, three converged months on synthetic rows | 30 | 30 | 30 | 70 |
 
-The last row is the price: scores separate less, so the label test has to find wrong labels. With Gaussian scores whose deviation is twice their mean, 180 equal members earned 73 to 169% before, and within 15% of each other's median afterward.
+The last row is the price: scores separate less, so the label test has to find wrong labels. With Gaussian scores whose deviation is twice their mean, 180 equal members earned 73 to 169% before, and 85 to 115% afterward.
 
 Limiting each step's excess would also bound heavy tails, but it would raise the pay of a member whose scores are always low. We did not try it.
 
