@@ -63,6 +63,15 @@ def test_queued_visits_are_not_late_while_replies_keep_arriving(worker):
     assert {decision.verdict.status for decision in worker.finish_step().values()} == {Status.APPLIED}
 
 
+def test_slow_node_that_answers_a_ping_gets_the_whole_timeout(worker):
+    start_step(worker, 1)
+    worker.advance_time(0.25)
+    worker.deliver_reply(*worker.unanswered.pop())
+    worker.advance_time(0.6)
+    worker.answer_requests()
+    assert worker.finish_step()[MEMBER_IDS[0]].verdict.status == Status.APPLIED
+
+
 def test_node_whose_route_has_grown_gets_the_whole_timeout_in_its_next_visit(worker):
     start_step(worker, 1)
     measure_wait(worker)

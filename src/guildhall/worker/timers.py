@@ -5,8 +5,8 @@ also with the visit's size. With a slow model, a step would then wait seconds fo
 is pinged during a long request, which also fails once the node is silent.
 
 A step that closes early ends a request sooner: once the bulk of the worker's visits has finished, the request
-has had its expected time, and no reply has arrived for a grace period. A visit that only queues behind others
-is not affected, because their replies keep arriving.
+has had its expected time, and for a grace period no reply has arrived and the node has not answered a ping.
+A visit that only queues behind others is not affected, because their replies keep arriving.
 """
 
 import math
