@@ -93,6 +93,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Near-ties](near-ties.md) | Why the float64 replay rejected correct gradients of a max-pool, and how it decides them |
 | [Collective](collective.md) | The sum between hosts, and why the slowest host limits the rate |
 | [Periods](periods.md) | Fresh, larger visits for distant members, one estimate, and the profile on 32 hosts |
+| [Step deadline](step-deadline.md) | Closing steps early while stragglers are frequent, and what still waits |
 | [Late members](late-members.md) | Why constant lags underpaid distant members, and alternating halves |
 | [Relay tree](relay-tree.md) | Star against tree, and the serial part of a step |
 | [Step barrier](step-barrier.md) | A trace of one step on 256 cores, and the reorderings that gained nothing |
