@@ -30,7 +30,7 @@ The median is 4.2 times the parent's, and 45% of the rate without stragglers. Th
 ## What failed
 
 The first variant had no ping. In the simulator, where a computation takes anything from 0 to 50 ms, it skipped healthy members in each of three runs with paused nodes.
-Forced on in every step, it skipped a healthy member in 13 of 150 fault seeds. With the ping, the three runs skipped none.
+Forced on in every step, with a bulk of 30%, it skipped a healthy member in 13 of 150 fault seeds. With the ping, the three runs skipped none, and 1 of those 150 seeds still did.
 
 ## What remains
 
