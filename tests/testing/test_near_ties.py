@@ -47,7 +47,8 @@ def create_model(spec):
 def create_inputs(spec, weights):
     baseline = LossBaseline(spec, weights, create_validation_set(spec, 0, 8))
     return StepInputs(
-        manifest=SimpleNamespace(model=spec, seed=1),
+        # Without a trunk, every label product is 0.
+        manifest=SimpleNamespace(model=spec, seed=1, parameter_shapes={"encoder.all": weights.shape}),
         policy=TrainingPolicy(),
         record=SimpleNamespace(epoch=1, step=0, learning_rate=1e-3, batch_size=1, validation_draw=None),
         weights=weights,
@@ -56,6 +57,7 @@ def create_inputs(spec, weights):
         scoring_subset=None,
         half_difference=baseline,
         probes={},
+        supplementary_noise=np.zeros_like(weights),
     )
 
 
@@ -69,6 +71,7 @@ def is_update_accepted(inputs, update):
     entry = create_entry()
     next_weights = inputs.weights + update
     entry.row["score"] = round(inputs.validation.measure_gain(update) * SCORE_UNITS_PER_LOSS)
+    entry.row["update_norm"] = np.linalg.norm(update)
     (result,) = replay_entries(inputs, [entry], next_weights)
     residual, tolerance = compute_residual(inputs, [result], next_weights)
     return np.linalg.norm(residual) <= tolerance and not result.violations

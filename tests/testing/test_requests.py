@@ -110,7 +110,7 @@ async def test_drain_ends_and_records_unanswered_requests(tmp_path, monkeypatch)
     monkeypatch.setattr(traffic, "DRAIN_TIMEOUT_SECONDS", 0.01)
     monkeypatch.setattr(traffic, "READ_TIMEOUT_SECONDS", 3600)
     monkeypatch.setattr(RecordingSession, "_exchange_messages", withhold_response)
-    admin = SimpleNamespace(api_urls=("https://localhost",), token_files={}, ca_file=None)
+    admin = SimpleNamespace(api_urls=("https://localhost",), token_files={}, ca_file=None, key_directories=())
     async with asyncio.timeout(60), RecordingSession(admin, tmp_path / "history") as session:
         await traffic.TrafficGenerator(Workload(traffic=Traffic(edits_per_second=0)), session).generate_load(
             stop

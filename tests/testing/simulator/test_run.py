@@ -15,6 +15,8 @@ from guildhall.testing.simulator.run import draw_shape, run_seed
 from tests.support.commands import run_guildhall
 
 SEEDS_PER_TEST = 70
+# These seeds have no nodes with noise. test_custodian.py requires each of these from the seeds that do.
+NOISE_OCCURRENCES = {Occurrence.CUSTODIAN_NOISE, Occurrence.SERVICE_NOISE, Occurrence.UNMET_MEMBER_COUNT}
 
 
 @pytest.mark.parametrize("first_seed", [0, SEEDS_PER_TEST])
@@ -24,7 +26,9 @@ def test_seeds_keep_every_guarantee_and_cover_every_fault_and_occurrence(first_s
     assert {result.seed: result.violation for result in results if result.violation} == {}
     assert {phase for result in results for phase, _ in result.coverage} == set(Phase)
     assert {fault for result in results for _, fault in result.coverage} == set(Fault)
-    assert set(sum((result.occurrences for result in results), Counter())) == set(Occurrence)
+    assert (
+        set(sum((result.occurrences for result in results), Counter())) == set(Occurrence) - NOISE_OCCURRENCES
+    )
 
 
 def test_half_of_the_seeds_fail_one_scorer_job_in_200():

@@ -146,12 +146,12 @@ class RecordingSession:
             self._active_request_ids.remove(unanswered.request_id)
 
     async def _create_headers(self, request: Request) -> dict[str, str]:
-        headers = self._headers[request.client]
+        """Return the headers that request needs besides those of its client."""
         if request.kind not in ("admit", "remove"):
-            return headers
+            return {}
         response = await self.fetch_response(Request("ticket", request.client), WriteTicket)
         # Hedged attempts overlap, and with one number none of them supersedes another.
-        return headers | {TICKET_HEADER: f"{response.ticket}.1"}
+        return {TICKET_HEADER: f"{response.ticket}.1"}
 
     async def _retry_request(self, unanswered: Operation, headers: dict[str, str]) -> Operation:
         """Keep at most one attempt pending at each server."""
@@ -202,7 +202,9 @@ class RecordingSession:
         method, path = ROUTES[request.kind]
         url = f"{operation.server}/v1{path.format(request)}"
         body = None if request.body == NULL else bytes(request.body)
-        async with self._http.request(method, url, data=body, headers=headers) as response:
+        async with self._http.request(
+            method, url, data=body, headers=self._headers[request.client] | headers
+        ) as response:
             data = await response.read()
         if not response.content_type.endswith("json"):
             data = msgspec.json.encode(compute_sha256(data))
