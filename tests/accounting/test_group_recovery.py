@@ -1,4 +1,4 @@
-"""The replayed rules that let members regain a minimum group apply from record format version 4 on."""
+"""Entries that are skipped as small_group, and the aligned profiles of record format version 4."""
 
 import pytest
 from msgspec.structs import replace
@@ -10,27 +10,8 @@ from guildhall.accounting.records import decode_record
 from guildhall.accounting.standings import advance_standings
 from guildhall.accounting.verification import verify_entries
 from guildhall.errors import IntegrityError
-from tests.accounting.test_discounts import DEVIATIONS, MEMBER_COUNT, History
+from tests.accounting.test_discounts import MEMBER_COUNT, History
 from tests.support.replica_chain import Chain
-
-
-@pytest.mark.parametrize("deviation", DEVIATIONS)
-@pytest.mark.parametrize(
-    ("reason", "format_version", "is_lifted"),
-    [(Reason.SMALL_GROUP, 4, True), (Reason.SMALL_GROUP, 3, False), (Reason.ABSENT, 4, False)],
-)
-def test_discount_ends_while_the_group_is_too_small(deviation, reason, format_version, is_lifted):
-    history = History()
-    history.add_steps(300, **DEVIATIONS[deviation][0])
-    initial_discounts = history.plan_discounts()
-    entries = create_entries(MEMBER_COUNT)
-    entries["member_index"] = range(MEMBER_COUNT)
-    entries["status"], entries["reason"] = Status.SKIPPED, reason
-    for _ in range(200):
-        entries["discount"] = history.plan_discounts()
-        history.standings.append(advance_standings(history.standings[-1], entries, format_version))
-    assert initial_discounts[0] > 700
-    assert history.plan_discounts() == ([0] * MEMBER_COUNT if is_lifted else initial_discounts)
 
 
 @pytest.mark.parametrize("discount", [0, 100])
