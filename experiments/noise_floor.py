@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from torch import Tensor
 
 from experiments.cooperative import create_cooperative
-from experiments.protected_capture import ROWS_PER_MEMBER, TARGET_COUNT, write_cooperative
+from experiments.protected_capture import ROWS_PER_MEMBER, write_cooperative
 from experiments.protected_designs import (
     WINDOW_STEPS,
     DecoderKey,
@@ -28,7 +28,7 @@ from experiments.protected_designs import (
 from experiments.protected_run_recovery import Corpus
 from experiments.protected_training import generate_visits
 from guildhall.accounting import noise_floor
-from guildhall.data.batch import Batch, decode_batch
+from guildhall.data.batch import Batch
 from guildhall.formats.weights import Vector
 from guildhall.learning import update as optimizer
 from guildhall.learning.evaluation import LossEvaluator
@@ -37,11 +37,10 @@ from guildhall.system.runtime import configure_allocator
 
 
 class FloorTraining:
-    def __init__(self, clinc_directory: Path, batch_size: int, seed: int) -> None:
+    def __init__(self, clinc_directory: Path, batch_size: int, seed: int, minilm: bool) -> None:
         with tempfile.TemporaryDirectory() as name:
-            spec = write_cooperative(clinc_directory, Path(name), 32, 1, seed)
+            spec = write_cooperative(clinc_directory, Path(name), 32, 1, seed, minilm)
             self.corpus = Corpus(Path(name))
-            self.rows = decode_batch((Path(name) / "corpus.bin").read_bytes())
             self._second_moment = create_cooperative(spec).checkpoint.second_moment
         self.generator = np.random.default_rng(seed)
         self.weights = self.corpus.model.initial_weights
@@ -96,6 +95,7 @@ def measure_floor(
     max_own_signal_ratio: float = noise_floor.MAX_OWN_SIGNAL_RATIO,
     floor_visit_count: int = noise_floor.FLOOR_VISIT_COUNT,
     seed: int = 1,
+    minilm: bool = False,
 ) -> None:
     """Print a line of JSON after half of step_count and after all of it.
 
@@ -106,12 +106,12 @@ def measure_floor(
     configure_allocator()
     vars(optimizer).update(MAX_SIGNAL_RATIO=max_signal_ratio, MAX_OWN_SIGNAL_RATIO=max_own_signal_ratio)
     noise_floor.FLOOR_VISIT_COUNT = floor_visit_count
-    training = FloorTraining(clinc_directory, batch_size, seed)
+    training = FloorTraining(clinc_directory, batch_size, seed, minilm)
     corpus, generator = training.corpus, training.generator
-    target_count = TARGET_COUNT if newcomer_step else protected_count
-    corpus.unique_tokens[target_count:TARGET_COUNT] = [set() for _ in range(target_count, TARGET_COUNT)]
-    row_ranges = np.split(np.arange(target_count * ROWS_PER_MEMBER), protected_count)
-    targets = [generate_visits(training.rows[rows], quota, generator) for rows in row_ranges]
+    datasets = [corpus.targets[np.array(rows)] for rows in corpus.select_target_rows(protected_count)]
+    targets = [
+        generate_visits(each, quota, generator) for each in ([corpus.targets] if newcomer_step else datasets)
+    ]
     peers: list[Iterator[Batch]] = [
         generate_visits(
             corpus.public[generator.choice(len(corpus.public), ROWS_PER_MEMBER, replace=False)],

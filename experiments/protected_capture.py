@@ -17,8 +17,10 @@ from unittest import mock
 import msgspec
 import numpy as np
 import typer
+from msgspec.structs import replace
 
 from experiments.datasets import read_clinc_examples
+from experiments.step_recovery import MINILM_FIELDS, MINILM_LEARNING_RATE
 from guildhall.accounting.manifest import ModelSpec, RetentionPolicy, TrainingPolicy
 from guildhall.accounting.noise_floor import get_min_sample_count
 from guildhall.accounting.pay_rules import PayRules
@@ -135,10 +137,16 @@ def write_source(path: Path, examples: Sequence[Example]) -> FileSource:
 
 
 def write_cooperative(
-    clinc_directory: Path, output_directory: Path, quota: int, group_factor: int, seed: int
+    clinc_directory: Path,
+    output_directory: Path,
+    quota: int,
+    group_factor: int,
+    seed: int,
+    minilm: bool = False,
 ) -> ClusterSpec:
     tasks, splits = read_clinc_examples(clinc_directory)
-    model = complete_new_model(ModelSpec(tasks=tasks, sequence_length=16, seed=seed))
+    fields: dict[str, Any] = MINILM_FIELDS if minilm else {}
+    model = complete_new_model(ModelSpec(tasks=tasks, sequence_length=16, seed=seed, **fields))
     generator = np.random.default_rng(seed)
     examples = [example for split in splits.values() for example in split]
     examples = [examples[index] for index in generator.permutation(len(examples))]
@@ -163,11 +171,12 @@ def write_cooperative(
                 max_sample_count=ROWS_PER_MEMBER * member_quota // PEER_QUOTA,
             )
         )
+    policy = TrainingPolicy(target_batch_size=sum(quotas), max_period=1, pause_on_convergence=False)
     return ClusterSpec(
         model=model,
         validation=write_source(output_directory / "validation.jsonl", examples[-VALIDATION_ROW_COUNT:]),
         members=tuple(members),
-        policy=TrainingPolicy(target_batch_size=sum(quotas), max_period=1, pause_on_convergence=False),
+        policy=replace(policy, learning_rate=MINILM_LEARNING_RATE) if minilm else policy,
         # A discount would shrink the updates that the decoders look for.
         pay_rules=PayRules(max_norm_percent=10**9, min_novelty_percent=0, min_agreement_percent=0),
         retention=RetentionPolicy(keep_latest=50),

@@ -4,6 +4,7 @@ Two decoders read every trainable linear layer: the matching pursuit of protecte
 detector of protected_detector.py. Neither uses a language model, so the results are lower bounds.
 """
 
+import functools
 import json
 import tempfile
 from pathlib import Path
@@ -18,7 +19,7 @@ from experiments.protected_capture import TARGET_COUNT, write_cooperative
 from experiments.protected_detector import TOKEN_LAYER_NAMES, compute_atoms, score_tokens
 from experiments.protected_run_recovery import Corpus, MatchingPursuit, compute_row_basis
 from experiments.protected_training import Design, DesignTraining
-from experiments.step_recovery import list_tokens
+from experiments.step_recovery import MINILM_LAYER_NAMES, compute_mean_inputs, list_tokens
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.system.runtime import configure_allocator
@@ -32,13 +33,27 @@ FALSE_POSITIVE_RATE = 0.01
 DecoderKey = tuple[str, str]
 
 
+@functools.cache
+def compute_minilm_atoms(corpus: Corpus) -> dict[str, Tensor]:
+    model, name, generator = corpus.model, MINILM_LAYER_NAMES[0], np.random.default_rng(0)
+    return {name: compute_mean_inputs(model, model.initial_weights, name, corpus.public, generator).float()}
+
+
 def decode_window(corpus: Corpus, weights: Vector, gradients: list[Vector]) -> dict[DecoderKey, Tensor]:
     """Each result has the axes step and token. The pursuit's is True for a listed token."""
     model, results = corpus.model, {}
-    parts = [model.split_weights(torch.from_numpy(gradient)) for gradient in gradients]
-    for name, atoms in compute_atoms(corpus, weights).items():
-        index = list(model.parameter_shapes).index(f"{name}.weight")
-        matrices = torch.stack([each[index] for each in parts])
+    parts = [
+        dict(zip(model.parameter_shapes, model.split_weights(torch.from_numpy(gradient)), strict=True))
+        for gradient in gradients
+    ]
+    is_standin = model.spec.factory == "standin"
+    for name, atoms in (
+        compute_atoms(corpus, weights) if is_standin else compute_minilm_atoms(corpus)
+    ).items():
+        layer_names = [name] if is_standin else MINILM_LAYER_NAMES
+        matrices = torch.stack(
+            [torch.cat([each[f"{layer}.weight"] for layer in layer_names]) for each in parts]
+        )
         if not matrices.any():
             continue
         results["detector", name] = score_tokens(name, atoms, matrices)

@@ -63,7 +63,21 @@ class Corpus:
         self.unique_tokens = [
             {token for token in tokens if holder_counts[token] == 1} for tokens in self.rare_tokens
         ]
+        self.targets = rows[: private_count // 2]
         self.absent = rows[private_count // 2 : private_count]
+
+    def select_target_rows(self, target_count: int) -> list[list[int]]:
+        """Return target_count datasets of ROWS_PER_MEMBER that have the unique tokens of all targets.
+
+        One target has only about 50 unique tokens, which are too few to measure a recall of a few percent.
+        """
+        tokens = list(set[int]().union(*self.unique_tokens[:TARGET_COUNT]))
+        has_token = (np.isin(self.targets.tokens, tokens) & self.targets.create_mask()).any(1)
+        rows = np.argsort(~has_token, kind="stable")
+        return [
+            sorted(rows[rows // ROWS_PER_MEMBER % target_count == index][:ROWS_PER_MEMBER].tolist())
+            for index in range(target_count)
+        ]
 
 
 class MatchingPursuit:

@@ -9,13 +9,14 @@ import time
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 import typer
 
 from experiments.datasets import read_clinc_examples
 from experiments.protected_capture import write_source
 from experiments.protected_designs import evaluate_weights
-from experiments.step_recovery import MINILM_FIELDS
+from experiments.step_recovery import MINILM_FIELDS, MINILM_LEARNING_RATE
 from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
 from guildhall.cluster.generation import complete_new_model
 from guildhall.cluster.local import LocalCluster
@@ -70,10 +71,13 @@ def measure_cooperative(
         model=model,
         validation=write_source(output_directory / "validation.jsonl", splits["val"]),
         members=members,
-        policy=TrainingPolicy(learning_rate=0.001) if minilm else TrainingPolicy(),
+        policy=TrainingPolicy(learning_rate=MINILM_LEARNING_RATE) if minilm else TrainingPolicy(),
         seed=seed,
     )
+    (output_directory / "model.json").write_bytes(msgspec.json.encode(model))
+    (output_directory / "policy.json").write_bytes(msgspec.json.encode(spec.policy))
     with LocalCluster.create(output_directory / "cluster", spec) as cluster:
+        cluster.start(cluster.list_names("worker"), main_module="experiments.version_recovery", wait=False)
         cluster.start()
         with cluster.create_client("operator") as client:
             while (status := client.get_status()).model_version < step_count:
@@ -85,6 +89,8 @@ def measure_cooperative(
             best_version = client.get_best_model().version
             weights = decode_weights(client.download_weights(best_version))
             amounts = client.preview_settlement(status.open_month, REVENUE_CENTS).amounts
+        with cluster.create_client("auditor") as client:
+            client.download_export(output_directory / "ledger.export")
     flat_model, test_set = build_model(model), encode_examples(model, splits["test"])
     accuracies = {
         task.name: evaluate_weights(

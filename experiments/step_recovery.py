@@ -47,6 +47,11 @@ MINILM_FIELDS: dict[str, Any] = {
     "tokenizer": "sentence-transformers/all-MiniLM-L6-v2",
     "vocabulary_size": 30522,
 }
+# The first trainable layers with the default options. They share an input, which no trainable weight affects.
+MINILM_LAYER_NAMES = [
+    f"encoder.backbone.encoder.layer.3.attention.self.{name}.lora_A.default" for name in ("query", "value")
+]
+MINILM_LEARNING_RATE = 0.001
 TRAINING_MEMBER_COUNT = 4
 TRAINING_QUOTA = 16
 # The most frequent tokens of the public text can be guessed, so they do not count.
@@ -116,6 +121,24 @@ def generate_contexts(public: Batch, vocabulary_size: int, generator: np.random.
         yield batch
 
 
+def compute_mean_inputs(
+    model: FlatModel, weights: Vector, layer_name: str, public: Batch, generator: np.random.Generator
+) -> Tensor:
+    """Return each token's mean input to a linear layer of the encoder."""
+    inputs: list[Tensor] = []
+    layer: Any = model.module.get_submodule(layer_name)
+    atoms = torch.zeros(model.spec.vocabulary_size, layer.in_features, dtype=torch.float64)
+    counts = torch.zeros(model.spec.vocabulary_size)
+    with torch.no_grad(), layer.register_forward_pre_hook(lambda _, arguments: inputs.append(arguments[0])):
+        for batch in generate_contexts(public, model.spec.vocabulary_size, generator):
+            model.run_encoder(torch.tensor(weights), batch)
+            mask = batch.create_mask()
+            tokens = torch.tensor(batch.tokens[mask]).long()
+            atoms.index_add_(0, tokens, inputs.pop()[torch.tensor(mask)].double())
+            counts += torch.bincount(tokens, minlength=len(counts))
+    return atoms / counts[:, None]
+
+
 def create_layer_decoder(
     training: Training, layer_names: list[str], public: Batch, generator: np.random.Generator
 ) -> GradientDecoder:
@@ -123,19 +146,7 @@ def create_layer_decoder(
 
     A token's atom is its mean input to these layers.
     """
-    model = training.model
-    inputs: list[Tensor] = []
-    layer: Any = model.module.get_submodule(layer_names[0])
-    atoms = torch.zeros(model.spec.vocabulary_size, layer.in_features, dtype=torch.float64)
-    counts = torch.zeros(model.spec.vocabulary_size)
-    with torch.no_grad(), layer.register_forward_pre_hook(lambda _, arguments: inputs.append(arguments[0])):
-        for batch in generate_contexts(public, model.spec.vocabulary_size, generator):
-            model.run_encoder(torch.tensor(training.weights), batch)
-            mask = batch.create_mask()
-            tokens = torch.tensor(batch.tokens[mask]).long()
-            atoms.index_add_(0, tokens, inputs.pop()[torch.tensor(mask)].double())
-            counts += torch.bincount(tokens, minlength=len(counts))
-    atoms /= counts[:, None]
+    atoms = compute_mean_inputs(training.model, training.weights, layer_names[0], public, generator)
     projection = create_whitening_matrix(atoms)
     atoms = atoms @ projection
 
@@ -152,11 +163,7 @@ def create_decoder(
 ) -> GradientDecoder:
     if model_name == "minilm-all-layers":
         return create_lora_decoder(training.model)
-    if model_name == "standin":
-        layer_names = ["encoder.blocks.0.feed_forward_output"]
-    else:
-        prefix = "encoder.backbone.encoder.layer.3.attention.self"
-        layer_names = [f"{prefix}.{name}.lora_A.default" for name in ("query", "value")]
+    layer_names = ["encoder.blocks.0.feed_forward_output"] if model_name == "standin" else MINILM_LAYER_NAMES
     return create_layer_decoder(training, layer_names, public, generator)
 
 

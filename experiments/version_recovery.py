@@ -2,6 +2,7 @@
 
 The cooperative is that of protected_capture.py, and the two decoders are those of protected_designs.py. The
 workers only record the released sums. disclosure="members" trains without noise, and is the positive control.
+The command train runs the cluster, and decode reads its output directory.
 """
 
 import json
@@ -10,13 +11,19 @@ import time
 from pathlib import Path
 from typing import cast
 
+import msgspec
 import numpy as np
 import torch
 import typer
 from msgspec.structs import replace
 from torch import Tensor
 
-from experiments.protected_capture import TARGET_COUNT, Recorder, install_sum_hook, write_cooperative
+from experiments.protected_capture import (
+    TARGET_COUNT,
+    Recorder,
+    install_sum_hook,
+    write_cooperative,
+)
 from experiments.protected_designs import (
     WINDOW_STEPS,
     DecoderKey,
@@ -41,6 +48,16 @@ from guildhall.member.verification import verify_entry
 from guildhall.protection.shares import compute_unit
 from guildhall.system.runtime import configure_allocator
 
+app = typer.Typer()
+
+
+def concentrate_unique_tokens(directory: Path, target_count: int) -> None:
+    """Rewrite the files of the first target_count members with the result of Corpus.select_target_rows."""
+    paths = [directory / f"member-{index}.jsonl" for index in range(TARGET_COUNT)]
+    lines = [line for path in paths for line in path.read_text().splitlines(keepends=True)]
+    for path, rows in zip(paths, Corpus(directory).select_target_rows(target_count), strict=False):
+        path.write_text("".join(lines[row] for row in rows))
+
 
 def create_spec(
     spec: ClusterSpec,
@@ -62,7 +79,9 @@ def create_spec(
     return replace(
         spec,
         members=tuple(replace(member, max_sample_count=None) for member in members),
-        policy=TrainingPolicy(max_period=1, pause_on_convergence=False),
+        policy=TrainingPolicy(
+            learning_rate=spec.policy.learning_rate, max_period=1, pause_on_convergence=False
+        ),
     )
 
 
@@ -73,11 +92,12 @@ def train_until(cluster: LocalCluster, version: int) -> None:
             time.sleep(1)
 
 
-def infer_gradients(directory: Path, policy: TrainingPolicy) -> tuple[list[Vector], dict[str, list[Vector]]]:
+def infer_gradients(directory: Path) -> tuple[list[Vector], dict[str, list[Vector]]]:
     """Return the model versions, and each step's gradient by view, from the first step with the first target.
 
     A member's view depends only on weights and second moments, which it can download.
     """
+    policy = msgspec.json.decode((directory / "policy.json").read_bytes(), type=TrainingPolicy)
     frames = (frame for frame in read_export(directory / "ledger.export") if isinstance(frame, StepFrame))
     genesis = next(frames)
     weights, checkpoint = decode_weights(genesis.weights or b""), decode_checkpoint(genesis.checkpoint or b"")
@@ -108,21 +128,41 @@ def infer_gradients(directory: Path, policy: TrainingPolicy) -> tuple[list[Vecto
     return versions, {name: gradients for name, gradients in views.items() if gradients}
 
 
-def print_recalls(directory: Path, policy: TrainingPolicy, corpus: Corpus, step_count: int) -> None:
-    """Print a line of JSON for each view. Each recall is that of the targets and of the absent members."""
-    versions, views = infer_gradients(directory, policy)
+@app.command("decode")
+def print_recalls(directory: Path, step_count: int = 1024) -> None:
+    """Print a line of JSON for each view. Each recall is that of the targets and of the absent members.
+
+    step_count is a multiple of 32.
+    """
+    torch.set_num_threads(1)
+    configure_allocator()
+    print(
+        json.dumps({"audited_step_count": audit_export(directory / "ledger.export").fingerprinted_step_count})
+    )
+    corpus = Corpus(directory)
+    versions, views = infer_gradients(directory)
     quality = evaluate_weights(LossEvaluator(corpus.model, corpus.absent), versions[step_count - 1])
     for view, gradients in views.items():
         maximums: dict[DecoderKey, Tensor] = {}
         for start in range(0, step_count, WINDOW_STEPS):
             window = gradients[start : start + WINDOW_STEPS]
             accumulate_evidence(maximums, corpus, versions[start + WINDOW_STEPS // 2], window)
-        recalls = {" ".join(key): compute_recalls(corpus, each[-1]) for key, each in maximums.items()}
-        best = {
-            name: max(recall for key, recall in recalls.items() if key.startswith(name))
-            for name in ("pursuit", "detector")
-        }
-        print(json.dumps({"view": view, **best, **quality, "recalls": recalls}), flush=True)
+        print_view(view, maximums, corpus, quality)
+        # A sum of steps has less noise relative to the rows that it repeats.
+        sums = np.reshape(gradients[:step_count], (-1, WINDOW_STEPS, len(gradients[0]))).sum(1)
+        accumulate_evidence(maximums := {}, corpus, versions[step_count // 2], list(sums))
+        print_view(f"{view}, window sums", maximums, corpus, quality)
+
+
+def print_view(
+    view: str, maximums: dict[DecoderKey, Tensor], corpus: Corpus, quality: dict[str, float]
+) -> None:
+    recalls = {" ".join(key): compute_recalls(corpus, each[-1]) for key, each in maximums.items()}
+    best = {
+        name: max(recall for key, recall in recalls.items() if key.startswith(name))
+        for name in ("pursuit", "detector")
+    }
+    print(json.dumps({"view": view, **best, **quality, "recalls": recalls}), flush=True)
 
 
 def print_verification(cluster: LocalCluster, member_ids: list[str], step: int) -> None:
@@ -133,7 +173,8 @@ def print_verification(cluster: LocalCluster, member_ids: list[str], step: int) 
         print(json.dumps({"step": step, "checks": {check.name: check.status for check in checks}}))
 
 
-def measure_version_recovery(
+@app.command("train")
+def record_run(
     clinc_directory: Path,
     output_directory: Path,
     disclosure: Disclosure = "protected",
@@ -143,8 +184,9 @@ def measure_version_recovery(
     quota: int = 10,
     step_count: int = 1024,
     seed: int = 0,
+    minilm: bool = False,
 ) -> None:
-    """Decode step_count steps, a multiple of 32, with the targets. output_directory must not exist.
+    """Train step_count steps with the targets. output_directory must not exist.
 
     With consenting_count, the targets train beside that many consenting members, with the default quotas.
     Otherwise they have quota, and all members have disclosure. With newcomer_step, one target with the rows
@@ -154,8 +196,11 @@ def measure_version_recovery(
     configure_allocator()
     output_directory = output_directory.resolve()
     output_directory.mkdir(parents=True)
-    spec = write_cooperative(clinc_directory, output_directory, quota, 1, seed)
+    spec = write_cooperative(clinc_directory, output_directory, quota, 1, seed, minilm)
     spec = create_spec(spec, disclosure, target_count, consenting_count, bool(newcomer_step))
+    if not newcomer_step:
+        concentrate_unique_tokens(output_directory, target_count)
+    (output_directory / "policy.json").write_bytes(msgspec.json.encode(spec.policy))
     target_ids = [member.member_id for member in spec.members[: 1 if newcomer_step else target_count]]
     with LocalCluster.create(output_directory / "cluster", spec) as cluster:
         cluster.start(cluster.list_names("worker"), main_module="experiments.version_recovery", wait=False)
@@ -169,13 +214,8 @@ def measure_version_recovery(
             # The margin covers the steps in which no target is applied.
             train_until(cluster, steps[0] + step_count + WINDOW_STEPS)
             cluster.stop(cluster.list_names("agent"))
-            client.download_export(export_path := output_directory / "ledger.export")
+            client.download_export(output_directory / "ledger.export")
         print_verification(cluster, target_ids, steps[0] + step_count)
-    print(json.dumps({"audited_step_count": audit_export(export_path).fingerprinted_step_count}))
-    corpus = Corpus(output_directory)
-    for index in range(TARGET_COUNT if newcomer_step else target_count, TARGET_COUNT):
-        corpus.unique_tokens[index] = set()
-    print_recalls(output_directory, spec.policy, corpus, step_count)
 
 
 if __name__ == "__main__":
@@ -185,4 +225,4 @@ if __name__ == "__main__":
             install_sum_hook(Recorder(Path(config_file)))
             main()
         case _:
-            typer.run(measure_version_recovery)
+            app()
