@@ -221,7 +221,13 @@ async def create_api(write=None, earlier_write=None):
 
 def test_every_write_is_covered():
     writes = {f"{each.method} {each.path}" for each in OPERATIONS if each.method != "GET"}
-    assert {write.operation for write, _ in ALL_PAIRS} == writes - {"POST /v1/tickets"}
+    # These record no decision. tests/proofs shows that a cosignature of a replaced checkpoint is refused.
+    writes -= {
+        "POST /v1/tickets",
+        "POST /v1/signed-checkpoints",
+        "PUT /v1/signed-checkpoints/{sequence}/cosignature",
+    }
+    assert {write.operation for write, _ in ALL_PAIRS} == writes
     assert {write.operation for write, _ in OPPOSITE_PAIRS} | {RENEWAL.operation, VETO.operation} == set(
         SUBJECTS_BY_OPERATION
     )

@@ -183,7 +183,7 @@ async def test_refused_change_does_not_affect_its_batch():
         ProfileEdited("alder", 1, (DenyAll(),) * 33),
         NodeDataChanged("alder", "node", 2**70, ""),
         NodeDataChanged("alder", "node", "many", ""),
-        NodeEnrolled("alder", "node", ("1" * 10000,)),
+        NodeEnrolled("alder", "node", ("1" * 20000,)),
     ],
 )
 @run_async
