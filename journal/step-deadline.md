@@ -1,5 +1,8 @@
 # Closing steps early
 
+**This design is not in the product.** Commits 07ddbbf and e78ba52 have it, and it was reverted: without the catch-up of missed samples it costs a briefly silent member pay,
+and it was not measured with links, protected members or MiniLM.
+
 ## Problem
 
 With one node per member, no sibling answers for a straggler. In `workloads/single-node.toml` about one node stops per second, and each

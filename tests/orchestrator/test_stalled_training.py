@@ -23,7 +23,7 @@ def run_visits(estimate, sample_counts, required_seconds):
     """Record one step of two members, and return the timeouts that the worker gave them."""
     estimate.add_members(2)
     settings = TimerSettings(1.0, 10.0, 0.001)
-    settings.start_step(SimpleNamespace(**vars(estimate), batch_size=64, closes_early=False))
+    settings.start_step(SimpleNamespace(**vars(estimate), batch_size=64))
     timeouts = np.array(
         [
             settings.compute_timers(seconds, 0.001, size, is_local=True, period=1).timeout_seconds

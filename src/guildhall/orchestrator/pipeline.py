@@ -295,7 +295,6 @@ class Pipeline:
         self._pool.durations.reset_round_trips(member_indexes[reasons == Reason.NO_CUSTODIAN])
         self._pool.warm_up.absent_member_indexes = set(member_indexes[reasons == Reason.ABSENT].tolist())
         self._pool.small_group_count = int((step.entries["reason"] == Reason.SMALL_GROUP).sum())
-        self._pool.stragglers.record_step(step.key.step, step.entries)
         self.membership.record_entries(step.entries, now)
         self._pacer.record_reduction(is_productive=bool((step.entries["status"] == Status.APPLIED).any()))
         self._on_stage_end(step.key.step, "reduce")

@@ -109,7 +109,6 @@ class Planner:
             visit_sizes=tuple(((quotas + limits.probe_counts) * is_visited // periods).tolist()),
             typical_visit_size=estimate.typical_visit_size,
             scores_first=step < self._membership.pool.scores_first_end_step,
-            closes_early=self._membership.pool.stragglers.are_stragglers_frequent,
             has_rotated_quotas=has_rotated_quotas,
             norm_discounts=norm_discounts,
         )

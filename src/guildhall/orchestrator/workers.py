@@ -10,7 +10,6 @@ from guildhall.learning.inspector_cache import InspectorCache
 from guildhall.orchestrator.assignment import LoadModel
 from guildhall.orchestrator.durations import DurationEstimate
 from guildhall.orchestrator.slow_hosts import SlowHostDetector
-from guildhall.orchestrator.stragglers import StragglerHistory
 from guildhall.orchestrator.undefined_loss import LossBisection
 from guildhall.orchestrator.warm_up import WARM_UP_SECONDS, WarmUpTracker
 
@@ -47,7 +46,6 @@ class WorkerPool:
         self.statuses: dict[str, WorkerStatus] = {}
         self.member_regions: dict[str, str] = {}
         self.load_model = LoadModel()
-        self.stragglers = StragglerHistory()
         self.durations = DurationEstimate()
         # The members that the latest step skipped with Reason.SMALL_GROUP.
         self.small_group_count = 0

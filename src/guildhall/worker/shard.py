@@ -19,7 +19,7 @@ from guildhall.learning.verdict import Verdict
 from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import AgentSession, SessionRegistry
-from guildhall.worker.timers import BULK_FRACTION, Timers, TimerSettings
+from guildhall.worker.timers import Timers, TimerSettings
 from guildhall.worker.visits import Attempt, Visit, VisitAction, VisitRequest, create_visit_request
 
 
@@ -61,8 +61,6 @@ class Shard:
         self._running_visits: dict[str, Visit] = {}
         self._undecided_count = 0
         self._visit_count = 0
-        self._finished_count = 0
-        self._reply_time = 0.0
         # No timer that starts from now on is shorter.
         self._min_timer_seconds = math.inf
 
@@ -96,7 +94,7 @@ class Shard:
                 self.record_verdict(member_id, verdict)
             else:
                 members.append(decision.member)
-        self._visit_count, self._finished_count = len(members), 0
+        self._visit_count = len(members)
         local_flags, visit_seconds = plan.message.local_flags, plan.message.visit_seconds
         return sorted(members, key=lambda each: -visit_seconds[each.index] * local_flags[each.index])
 
@@ -117,7 +115,6 @@ class Shard:
 
     def handle_reply(self, session: AgentSession, reply: VisitReply, now: float) -> list[ShardAction]:
         if visit := self._running_visits.get(session.peer.member_id):
-            self._reply_time = now
             return self._advance_visit(visit, visit.handle_reply(session, reply, now), now)
         return []
 
@@ -139,14 +136,13 @@ class Shard:
 
     def get_timer_time(self, now: float) -> float:
         """Return a time before which no timer expires, whichever replies arrive."""
-        quiet_time = self._get_quiet_time()
-        timer_times = [visit.get_timer_time(quiet_time) for visit in self._running_visits.values()]
+        timer_times = [visit.get_timer_time() for visit in self._running_visits.values()]
         return min([now + self._min_timer_seconds, *timer_times])
 
     def handle_timers(self, now: float) -> list[ShardAction]:
-        actions, quiet_time = [], self._get_quiet_time()
+        actions = []
         for visit in list(self._running_visits.values()):
-            actions += self._advance_visit(visit, visit.handle_timers(now, quiet_time), now)
+            actions += self._advance_visit(visit, visit.handle_timers(now), now)
         return actions
 
     def record_verdict(self, member_id: str, verdict: Verdict) -> None:
@@ -163,9 +159,6 @@ class Shard:
                     totals, member.profile.rules, gains
                 )
 
-    def _get_quiet_time(self) -> float:
-        return self._reply_time if self._finished_count >= BULK_FRACTION * self._visit_count else math.inf
-
     def _compute_timers(self, request: VisitRequest) -> Timers:
         timers = self._timer_settings.compute_timers(
             self._plan.message.visit_seconds[request.member.index],
@@ -175,7 +168,7 @@ class Shard:
             period=request.period,
         )
         self._min_timer_seconds = min(
-            self._min_timer_seconds, timers.hedge_seconds, timers.ping_interval_seconds, timers.grace_seconds
+            self._min_timer_seconds, timers.hedge_seconds, timers.ping_interval_seconds
         )
         return timers
 
@@ -185,7 +178,6 @@ class Shard:
             return [*actions]
         member = visit.request.member
         del self._running_visits[member.member_id]
-        self._finished_count += 1
         decision = self._decisions[member.member_id]
         attempt = decision.attempt = visit.completed_attempt
         if attempt or visit.skip_reason == Reason.LATE:

@@ -3,10 +3,6 @@
 Both scale with the leader's estimate of the visit's duration, so they hold for any model, and the timeout
 also with the visit's size. With a slow model, a step would then wait seconds for each absent node. So a node
 is pinged during a long request, which also fails once the node is silent.
-
-A step that closes early ends a request sooner: once the bulk of the worker's visits has finished, the request
-has had its expected time, and for a grace period no reply has arrived and the node has not answered a ping.
-A visit that only queues behind others is not affected, because their replies keep arriving.
 """
 
 import math
@@ -21,9 +17,6 @@ HEDGE_MARGIN_SECONDS = 0.005
 # A request fails once it exceeds the expected visit by min_deadline_seconds, and by this many typical visits
 # of its size.
 TIMEOUT_FACTOR = 3.0
-# The grace period in expected visits, and the fraction of a worker's visits that is its bulk.
-GRACE_FACTOR = 0.5
-BULK_FRACTION = 0.75
 # Stands in for the round trip of a member without an estimate.
 UNKNOWN_ROUND_TRIP_SECONDS = 0.25
 # A new leader has no estimates. Its first step hedges a member of period 1 after this many typical visits.
@@ -41,9 +34,6 @@ class Timers(NamedTuple):
     silence_seconds: float
     # A node is avoided while its pings take this much longer than a sibling's.
     tolerance_seconds: float
-    expected_seconds: float = 0.0
-    # Infinite unless the step closes early.
-    grace_seconds: float = math.inf
 
     @property
     def ping_interval_seconds(self) -> float:
@@ -67,10 +57,8 @@ class TimerSettings:
         self._typical_seconds = 0.0
         self._typical_size = math.inf
         self._is_takeover = False
-        self._closes_early = False
 
     def start_step(self, plan: StartStep) -> None:
-        self._closes_early = plan.closes_early
         self.is_measured |= plan.typical_visit_seconds > 0
         self._is_takeover = self.is_measured and not plan.typical_visit_seconds
         if self.is_measured:
@@ -104,14 +92,6 @@ class TimerSettings:
         if REQUEST_PING_INTERVAL_SECONDS + silence_seconds >= timeout_seconds:
             silence_seconds = math.inf
         tolerance_seconds = 2 * typical_seconds + MIN_TOLERANCE_SECONDS
-        # The estimate lags behind a visit that has just become larger.
-        expected_seconds = max(expected_seconds, scaled_seconds)
-        grace_seconds = GRACE_FACTOR * expected_seconds if self._closes_early else math.inf
         return Timers(
-            min(hedge_seconds, timeout_seconds),
-            timeout_seconds,
-            silence_seconds,
-            tolerance_seconds,
-            expected_seconds,
-            grace_seconds,
+            min(hedge_seconds, timeout_seconds), timeout_seconds, silence_seconds, tolerance_seconds
         )

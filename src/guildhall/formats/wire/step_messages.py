@@ -132,8 +132,6 @@ class StartStep(Message, frozen=True):
     scores_first: bool = False
     # See StepRecord.
     has_rotated_quotas: bool = False
-    # Whether the last visits get only a grace period instead of their timeouts; see worker.timers.
-    closes_early: bool = False
     # By member index, without zeros. See the entries' column norm_discount.
     norm_discounts: dict[int, int] = {}
 
