@@ -320,7 +320,8 @@ def test_running_total_is_the_sum_of_the_gains(cluster, clients, page):
 @at_phone_width
 def test_pause_reason_is_shown_only_while_it_applies(cluster, page):
     def update_health(health):
-        health["status"]["pause_reason"] = state["pause_reason"]
+        # The profiles of earlier tests may have stopped members, which the same notice reports.
+        health["status"].update(pause_reason=state["pause_reason"], stopped_member_count=0, stopped_tasks=[])
         health["is_leader_alive"] = state["is_leader_alive"]
 
     automatic_reason = "the model has not improved; run `guildhall training resume`"

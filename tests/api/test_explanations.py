@@ -50,12 +50,13 @@ def test_absence_is_reported_only_while_it_lasts_or_recurs(entries, is_current):
 
 
 @pytest.mark.parametrize("profile_version", [2, 3])
-def test_vetoes_and_excluded_tasks_are_reported_only_for_the_current_profile(profile_version):
+def test_excluded_tasks_are_reported_only_for_the_current_profile(profile_version):
     visit = SimpleNamespace(sample_count=10, excluded_count=4)
     causes = explain_entries([create_entry("vetoed", "max_skill_gain", 0, profile_version, [visit])])
     if profile_version == 3:
         assert causes["excluded_tasks"].startswith("4 of 10 samples were left out")
-    assert ("max_skill_gain" in causes) == ("excluded_tasks" in causes) == (profile_version == 3)
+    assert "max_skill_gain" in causes
+    assert ("excluded_tasks" in causes) == (profile_version == 3)
 
 
 def test_causes_that_leave_no_entry_are_explained():

@@ -65,7 +65,7 @@ def explain_earnings(
     causes = [
         *_explain_state(member, pause_reason),
         *_explain_nodes(member, now),
-        *_explain_verdicts(member, entries),
+        *_explain_verdicts(entries),
         *_explain_exclusions(member, entries),
     ]
     if standing:
@@ -107,12 +107,12 @@ def _explain_nodes(member: Member, now: datetime) -> Iterator[Cause]:
             yield Cause("empty_node", message)
 
 
-def _explain_verdicts(member: Member, entries: Sequence[Entry]) -> Iterator[Cause]:
-    """Omit the vetoes of earlier profile versions, and the skips that have ended."""
+def _explain_verdicts(entries: Sequence[Entry]) -> Iterator[Cause]:
+    """Omit the skips that have ended. A veto names its profile version, whose rule may still be in force."""
     # Each skip or veto is located by the number of answered visits before it.
     positions, answer_count = defaultdict(list), 0
     for entry in entries:
-        if entry.reason and (entry.status == "skipped" or entry.profile_version == member.profile.version):
+        if entry.reason:
             positions[entry.status, entry.reason, _describe_verdict(entry, entry.reason)].append(answer_count)
         answer_count += entry.status != "skipped"
     for (status, reason, description), found in sorted(positions.items(), key=lambda item: -len(item[1])):
