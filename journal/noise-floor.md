@@ -79,3 +79,46 @@ Beside members that had memorized their rows, the second limit clipped a third o
 
 `experiments/small_cooperative.py` ran nine members with the stand-in and default settings on a local cluster, for one seed. Three alone held one task.
 When they were protected, that task lost 1.5 points of accuracy against the run in which all consent. The other tasks lost 0.2 to 3.5, and the three earned 97% as much.
+
+## Independent measurements
+
+These runs used new seeds and changed no constant. To make a few percent measurable, `Corpus.select_target_rows` moves the unique tokens of eight datasets, about 470, into the targets' 1,024 rows each.
+Nine members had 114 samples per visit. Cells are as above: the best layer after 1,024 steps, with the absent control of that layer in parentheses.
+
+| Without a cluster, seeds 101 to 103 | Pursuit | Detector | Without noise, seed 101: pursuit, detector |
+| --- | --- | --- | --- |
+| 1 protected | 1.3 (1.3); 3.4 (3.5); 3.1 (2.8) | 1.9 (1.1); 2.2 (1.0); 2.3 (1.1) | 27.8, 42.0 |
+| 3 protected | 3.2 (3.6); 3.4 (2.7); 3.7 (2.2) | 2.5 (1.5); 2.4 (1.0); 1.5 (1.3) | 15.7, 22.7 |
+| 8 protected | 3.0 (2.3); 3.0 (2.7); 3.3 (2.2) | 1.7 (2.1); 2.8 (1.6); 2.3 (1.1) | 4.7, 9.6 |
+| A newcomer with 8,192 rows | 0.8 (1.1); 0.9 (1.2); 1.5 (0.9) | 1.7 (0.8); 1.5 (2.3); 1.7 (0.9) | 14.9, 17.4, after 512 steps |
+| MiniLM, 1 x 128 alone, seed 101 | 0.0 (0.4) | 1.0 (1.0) | 3.6, 1.1 |
+| MiniLM, 1 x 4 alone, seed 102 | 0.1 (0.1) | 1.1 (1.4) | 80.8, 15.0, after 512 steps, with the same seed |
+
+With ten times the tokens, no run with one member exceeded 3.4%, which suggests that the earlier 6.5% was sampling error. It does not prove it: more rare tokens per visit also compete, and the control without noise gave 42% here and 63% above.
+For MiniLM, both decoders read the query and value adapters of the first adapted layer. At 128 samples they find little even without noise, so that run says little about the floor, and we added the run with 4.
+There the model hardly learned, with or without noise.
+
+| On a cluster | View | Pursuit | Detector | From sums of 32 steps: pursuit, detector |
+| --- | --- | --- | --- | --- |
+| 3 protected, seed 112 | A member's | 3.6 (2.4) | 1.5 (1.1) | 0.0, 2.1 (0.9) |
+| | The operator's | 3.8 (2.6) | 1.7 (1.1) | 0.0, 1.5 (1.7) |
+| 1 protected, seed 111 | A member's | 2.8 (0.9) | 1.4 (0.6) | 0.0, 1.8 (1.5) |
+
+We expected sums of steps to help the decoders, because they average the noise while the rows repeat. They did not.
+The machine was overloaded during the run with one member, which was applied in only 773 of 1,057 steps, and its operator's view was not decoded.
+Further seeds, eight members, the newcomer, MiniLM's decoding and the controls without noise were not run on a cluster.
+
+**Accuracy and pay.** `experiments/small_cooperative.py --minilm` ran with seed 0 and a learning rate of 0.001. Both runs were stopped before their pause, and compared at equal steps on the test split, with 450 to 500 rows per task.
+
+| Step | Mean accuracy: protected, consenting, % | The three members' own task | Largest loss on a task, points |
+| --- | --- | --- | --- |
+| 160 | 93.1, 93.8 | 92.3, 91.7 | 1.8 |
+| 224 | 93.7, 94.2 | 91.9, 92.5 | 1.5 |
+
+After about 228 steps, the three earned 100.0% of the other six's mean, and 101% of their own amounts in the consenting run.
+
+**Six members with CSV files** of 1,200 to 4,000 rows, two with each disclosure, trained with default settings, and all were applied in each of the first 72 steps. One protected node then demanded three members.
+Only it was skipped, and the status warned of it. Its preflight still passed, because that compares `min_member_count` with all members, not with the protected ones.
+
+**A review of the code** found no way for the unmodified service or one member to remove the supplementary noise, or to obtain a sum below the floor. It covered mixed disclosures, discounts, repeated steps and demanded member counts.
+It found two smaller disclosures, which the manual now states. A step's noise weight shows a single noisy member's verdict, sample count and discount, and a fully discounted member counts toward `min_member_count`.
