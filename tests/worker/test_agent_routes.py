@@ -50,6 +50,16 @@ def test_only_the_preflight_fails_for_a_node_that_every_step_would_skip(
     assert expected_reason in action.reason if is_preflight else isinstance(action.message, Route)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the preflight counts members of any disclosure"
+)
+def test_preflight_fails_for_the_only_protected_member_if_it_demands_two(worker):
+    running, control = next(iter(worker.sessions.by_link.values())), worker.core.control
+    hello = replace(running.hello, is_preflight=True, sends_shares=True, min_member_count=2)
+    *_, action = worker.admission.admit_agent(AgentSession("new", running.peer, hello), control)
+    assert hasattr(action, "reason")
+
+
 def test_admitted_agent_is_told_every_worker():
     workers = tuple(Endpoint(name=f"worker-{index}", host="localhost", port=1 + index) for index in range(4))
     admission = AgentAdmission(SessionRegistry(), workers, "digest", (), ())

@@ -113,7 +113,12 @@ def reset_skill_totals_on_failover(monkeypatch):
     monkeypatch.setattr(payloads, "verify_skill_gains", lambda *_: None)
 
 
+def make_nodes_ignore_exclusions(monkeypatch):
+    monkeypatch.setattr("guildhall.agent.visits.list_excluded_tasks", lambda *_: ())
+
+
 def trust_nodes_to_exclude_tasks(monkeypatch):
+    make_nodes_ignore_exclusions(monkeypatch)
     monkeypatch.setattr(updates, "count_tasks", lambda *_: {})
 
 
@@ -313,6 +318,12 @@ def test_defect_is_detected(monkeypatch, introduce_defect, scenario, expected_pa
     violations = (run_scenario(seed, *SCENARIOS[scenario]).violation for seed in range(MAX_SEED_COUNT))
 
     assert re.search(expected_pattern, next(filter(None, violations), "no violation"))
+
+
+def test_workers_veto_the_updates_of_nodes_that_ignore_exclusions(monkeypatch):
+    make_nodes_ignore_exclusions(monkeypatch)
+
+    assert [run_scenario(seed, *SCENARIOS["moving_members"]).violation for seed in range(3)] == [None] * 3
 
 
 @pytest.mark.parametrize(
