@@ -3,13 +3,13 @@ VENV ?= .venv
 BIN := $(VENV)/bin
 PIP_INSTALL := $(BIN)/python -m pip install --disable-pip-version-check --constraint constraints.txt --editable
 CORE_COUNT := $(shell $(PYTHON) -c "import os; print(len(os.sched_getaffinity(0)))")
-# A test cluster uses a little over two cores. The single-core tests run beside those workers, on the rest.
-TEST_WORKERS ?= $(shell $(PYTHON) -c "print(max(1, $(CORE_COUNT) // 3))")
+# A test cluster uses up to three cores. The single-core tests run beside those workers, on the rest.
+TEST_WORKERS ?= $(shell $(PYTHON) -c "print(max(1, $(CORE_COUNT) // 4))")
 ifeq ($(TEST_WORKERS),1)
 SINGLE_CORE_WORKERS := $(CORE_COUNT)
 TEST_JOBS := 1
 else
-SINGLE_CORE_WORKERS := $(shell expr $(TEST_WORKERS) '*' 2 / 3)
+SINGLE_CORE_WORKERS := $(shell expr $(TEST_WORKERS) '*' 3 / 4)
 TEST_JOBS := 2
 endif
 SINGLE_CORE_TESTS := $(addprefix tests/,accounting agent backends data dataplane experiments formats learning ledger models orchestrator scoring transport worker testing/simulator)

@@ -1,15 +1,12 @@
 import json
-import multiprocessing
 import os
 import subprocess
 import sys
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
 from itertools import pairwise
 
 import pytest
 
-from guildhall.system.runtime import limit_thread_counts
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.faults import PAIRS, Fault, Phase
 from guildhall.testing.simulator.loop import Scheduler
@@ -24,9 +21,7 @@ NOISE_OCCURRENCES = {Occurrence.CUSTODIAN_NOISE, Occurrence.SERVICE_NOISE, Occur
 
 @pytest.mark.parametrize("first_seed", [0, SEEDS_PER_TEST])
 def test_seeds_keep_every_guarantee_and_cover_every_fault_and_occurrence(first_seed):
-    # In one process, these seeds can take longer than a test's timeout.
-    with ProcessPoolExecutor(3, multiprocessing.get_context("spawn"), limit_thread_counts) as executor:
-        results = list(executor.map(run_seed, range(first_seed, first_seed + SEEDS_PER_TEST)))
+    results = [run_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_TEST)]
 
     assert {result.seed: result.violation for result in results if result.violation} == {}
     assert {phase for result in results for phase, _ in result.coverage} == set(Phase)
