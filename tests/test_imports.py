@@ -19,6 +19,7 @@ LAYERS = (
     ("data", "formats.wire", "system.metrics"),
     ("models", "schemas", "transport"),
     ("backends",),
+    ("codecs",),
     ("client", "learning"),
     ("ledger",),
     ("dataplane",),

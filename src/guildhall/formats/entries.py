@@ -3,6 +3,7 @@
 Version 1 is the bare zlib stream, which cannot start with the magic number.
 """
 
+import enum
 import zlib
 
 import numpy as np
@@ -15,6 +16,20 @@ FINGERPRINT_SIZE = 4
 DISCOUNT_SCALE = 1000
 MAX_TOTAL_RULE_COUNT = 4
 NOISE_NONCE_BYTES = 16
+
+
+class Codec(enum.IntEnum):
+    """How a visit's tensors were encoded, which decides the rounding that a recomputation repeats."""
+
+    # Float32, or 32-bit shares if the entry is protected. Every entry before version 5 has this.
+    FLOAT32 = 0
+    # 8-bit encoder weights and gradient; see codecs.int8.
+    INT8_SPLIT = 1
+    # The same in a local visit, whose trunk weights also have 8 bits.
+    INT8_LOCAL = 2
+    # Exact weights, and 16-bit shares.
+    INT16_SHARES = 3
+
 
 ENTRY_DTYPE = np.dtype(
     [
@@ -81,6 +96,8 @@ ENTRY_DTYPE = np.dtype(
         # entry, and the estimated part of it that is wrong. A sample weighs at most 1,000.
         ("label_weight", "<u4"),
         ("wrong_label_weight", "<i4"),
+        # The Codec of the path's tensors. Zero without a path.
+        ("codec", "u1"),
     ]
 )
 # Each version appended columns to those of the previous one.
