@@ -9,6 +9,8 @@ import json
 import os
 import sys
 import tempfile
+import threading
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -25,6 +27,17 @@ from guildhall.testing.results import verification
 
 Event = dict[str, Any]
 QUANTILES = (0.5, 0.9, 1.0)
+LOAD_INTERVAL_SECONDS = 0.002
+PHASE_COUNT = 10
+
+
+def sample_load(samples: list[tuple[float, int]]) -> None:
+    """Append the time and the machine's number of runnable threads other than this one, until exit."""
+    descriptor = os.open("/proc/loadavg", os.O_RDONLY)
+    while True:
+        runnable_count = int(os.pread(descriptor, 128, 0).split()[3].split(b"/")[0])
+        samples.append((time.monotonic(), runnable_count - 1))
+        time.sleep(LOAD_INTERVAL_SECONDS)
 
 
 def read_steps(directory: Path) -> dict[int, dict[str, list[Event]]]:
@@ -100,12 +113,39 @@ def describe_steps(steps: list[dict[str, list[Event]]]) -> Iterator[str]:
     yield from (f"| {cause} | {count / len(steps):.0%} |" for cause, count in causes.most_common())
 
 
-def describe_run(directory: Path, evidence: Any) -> Iterator[str]:
+def describe_load(start_times: list[float], samples: list[tuple[float, int]]) -> Iterator[str]:
+    """start_times are those of consecutive steps."""
+    times, counts = np.array(samples).T
+    phase_times = np.linspace(start_times[:-1], start_times[1:], 2 * PHASE_COUNT + 1)[1::2]
+    counts = counts[np.searchsorted(times, phase_times).clip(max=len(times) - 1)]
+    yield "| Threads | In each tenth of a step |"
+    for name, values in ("Runnable", counts), ("Up to the cores", counts.clip(max=os.cpu_count())):
+        yield f"| {name} | {' '.join(f'{value:.0f}' for value in values.mean(1))} |"
+
+
+def describe_jobs(start_times: list[float], jobs: list[Event]) -> Iterator[str]:
+    """A job's times count from the start of the step during which it began."""
+    rows: dict[str, list[tuple[float, float, float]]] = defaultdict(list)
+    for job in jobs:
+        if start_times[0] <= job["start"] < start_times[-1]:
+            start_time = start_times[np.searchsorted(start_times, job["start"], "right") - 1]
+            rows[job["name"]].append((job["cpu"], job["start"] - start_time, job["end"] - start_time))
+    yield "| Scorer job, and its count per step | CPU per step | Start | End |"
+    for name, values in sorted(rows.items()):
+        (cpu_seconds, *times), step_count = np.transpose(values), len(start_times) - 1
+        cells = cpu_seconds.sum() / step_count, *np.median(times, axis=1)
+        yield format_row(f"{name} {len(values) / step_count:.1f}", cells)
+
+
+def describe_run(directory: Path, evidence: Any, load_samples: list[tuple[float, int]]) -> Iterator[str]:
     start_time, end_time = evidence.interval.start_time, evidence.interval.end_time
     steps = read_steps(directory)
     is_timed = (evidence.commit_times >= start_time) & (evidence.commit_times <= end_time)
     timed_steps = [steps[step] for step in np.flatnonzero(is_timed).tolist() if steps[step]["commit"]]
     yield from describe_steps(timed_steps)
+    start_times = [min(event["start"] for event in events["step"]) for events in timed_steps]
+    yield from describe_load(start_times, load_samples)
+    yield from describe_jobs(start_times, steps[-1]["job"])
     first_time, last_time = (timed_steps[index]["commit"][0]["end"] for index in (0, -1))
     syncs = [event for event in steps[-1]["sync"] if first_time <= event["end"] <= last_time]
     sync_seconds = sum(event["end"] - event["start"] for event in syncs)
@@ -138,10 +178,12 @@ def main() -> None:
         ) as measure_run,
     ):
         sys.argv[1:1] = ["bench"]
+        load_samples: list[tuple[float, int]] = []
+        threading.Thread(target=sample_load, args=(load_samples,), daemon=True).start()
         with contextlib.suppress(SystemExit):
             run_command()
         if measure_run.called:
-            print("\n".join(describe_run(Path(directory), measure_run.call_args.args[0])))
+            print("\n".join(describe_run(Path(directory), measure_run.call_args.args[0], load_samples)))
 
 
 if __name__ == "__main__":
