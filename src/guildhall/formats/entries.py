@@ -98,6 +98,8 @@ ENTRY_DTYPE = np.dtype(
         ("wrong_label_weight", "<i4"),
         # The Codec of the path's tensors. Zero without a path.
         ("codec", "u1"),
+        # The samples of missed visits that the member may still supply after this step.
+        ("backlog", "<u2"),
     ]
 )
 # Each version appended columns to those of the previous one.
