@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.records import ScoringSubset
 from guildhall.data.synthetic import create_validation_set
 from guildhall.learning import step_scoring
 from guildhall.learning.traversal import run_visit
@@ -109,3 +110,14 @@ def test_scores_with_large_task_weights_match_float64(scoring, task_weights):
         update = -1e-3 * np.sign(run_visit(model, weights, create_validation_set(STANDIN_SPEC, 2 + seed, 32)))
         expected = compute_score(np.float64(update), validation, rows)
         assert scorer.score_update(update).score * 1e-9 == pytest.approx(expected, abs=2e-7)
+
+
+def test_gradient_of_a_small_subset_is_rounded_only_once():
+    model, samples = build_model(STANDIN_SPEC), create_validation_set(STANDIN_SPEC, 1, 4)
+    weights, subset = model.initial_weights, ScoringSubset((0, 1, 2, 3), (0.25,) * 4)
+    evaluation = SimpleNamespace(gradient=np.zeros_like(weights), half_difference_gradient=None)
+
+    baseline = step_scoring.create_scoring_baseline(model, samples, weights, evaluation, subset, None)
+
+    expected = -CentralizedBaseline(CentralizedModel(model), np.float64(weights), samples).gradient
+    assert np.linalg.norm(baseline.correction_gradient - expected) <= 2**-24 * np.linalg.norm(expected)
