@@ -1,5 +1,6 @@
 """Trains a pretrained encoder on CLINC150, with centralized PEFT or on a local cluster, and prints the test
-accuracy over time. Both use every core that this process may use, and their clocks include loading the model.
+accuracy over wall time and CPU time. Both clocks include loading the model. The cluster's CPU time is that of
+all its processes, and is also printed by role and by the scorers' jobs.
 """
 
 import itertools
@@ -17,11 +18,12 @@ import torch
 import typer
 from msgspec.structs import replace
 
+from experiments.cpu_accounting import CpuCounter
 from experiments.datasets import read_clinc_examples
-from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
+from guildhall.accounting.manifest import ModelSpec
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import ClusterSpec, MemberSpec
-from guildhall.config import FileSource
+from guildhall.config import Disclosure, FileSource
 from guildhall.data.batch import Batch
 from guildhall.data.examples import Example, encode_examples
 from guildhall.formats.weights import Vector, decode_weights
@@ -31,14 +33,13 @@ from guildhall.models.factory import build_model
 from guildhall.models.modeling_guildhall import create_trunk
 from guildhall.models.options import complete_options
 from guildhall.models.split import pool_tokens
-from guildhall.system.limits import count_available_cores
 
 MINILM = "sentence-transformers/all-MiniLM-L6-v2"
 LABELS_PER_TASK = 15
 PEFT_BATCH_SIZE = 32
 PEFT_LEARNING_RATE = 1e-3
 EVALUATIONS_PER_EPOCH = 4
-POLL_INTERVAL_SECONDS = 0.1
+POLL_INTERVAL_SECONDS = 0.25
 
 application = typer.Typer(help=__doc__)
 Directory = Annotated[Path, typer.Argument(help="Has CLINC150's domains.json and data_full.json.gz.")]
@@ -46,13 +47,16 @@ Directory = Annotated[Path, typer.Argument(help="Has CLINC150's domains.json and
 
 @application.command("peft")
 def train_centrally(
-    directory: Directory, model_name: str = MINILM, epoch_count: int = 3, seed: int = 0
+    directory: Directory, model_name: str = MINILM, epoch_count: int = 3, thread_count: int = 1, seed: int = 0
 ) -> None:
-    """PEFT's default adapters, AdamW with a linear decay, and batches padded to their longest text."""
+    """PEFT's default adapters, AdamW with a linear decay, and batches padded to their longest text.
+
+    One thread needs the least CPU time.
+    """
     spec, splits = _load_data(directory, model_name, seed)
-    torch.set_num_threads(count_available_cores())
+    torch.set_num_threads(thread_count)
     torch.manual_seed(seed)
-    start_time = time.monotonic()
+    start_time, start_cpu_time = time.monotonic(), time.process_time()
     training, test = (encode_examples(spec, splits[name]) for name in ("train", "test"))
     backbone = load_checkpoint(spec).backbone
     encoder = peft.get_peft_model(backbone, peft.LoraConfig(r=8, lora_alpha=16))
@@ -78,21 +82,23 @@ def train_centrally(
             torch.autograd.backward(loss)
             optimizer.step()
             schedule.step()
-        seconds = time.monotonic() - start_time
+        seconds, cpu_seconds = time.monotonic() - start_time, time.process_time() - start_cpu_time
         module.eval()
         with torch.no_grad():
             parts = np.array_split(test.lengths.argsort(), 32)
             logits = torch.cat([compute_logits(test[rows]) for rows in parts])
-        _print_accuracy(int(steps[-1]) + 1, seconds, logits, test[np.concatenate(parts)])
+        times = {"seconds": seconds, "cpu_seconds": cpu_seconds}
+        _print_accuracy(int(steps[-1]) + 1, times, logits, test[np.concatenate(parts)])
         # Evaluations do not count.
-        start_time = time.monotonic() - seconds
+        start_time, start_cpu_time = time.monotonic() - seconds, time.process_time() - cpu_seconds
 
 
 @application.command("cluster")
 def train_on_cluster(
     directory: Directory,
     model_name: str = MINILM,
-    member_count: int = 15,
+    member_count: int = 9,
+    disclosure: Disclosure = "protected",
     step_count: int = 150,
     step_stride: int = 10,
     seed: int = 0,
@@ -106,7 +112,7 @@ def train_on_cluster(
             MemberSpec(
                 member_id=f"member-{index}",
                 nodes=(_write_examples(root / f"{index}.jsonl", examples[index::member_count]),),
-                disclosure="members",
+                disclosure=disclosure,
             )
             for index in range(member_count)
         )
@@ -116,28 +122,31 @@ def train_on_cluster(
             validation=validation,
             members=members,
             seed=seed,
-            policy=TrainingPolicy(pause_on_convergence=False),
         )
         with LocalCluster.create(root / "cluster", cluster_spec) as cluster:
-            versions = list(_record_versions(cluster, step_count, step_stride))
+            counter = CpuCounter(cluster, root / "cpu")
+            versions = list(_record_versions(cluster, counter, step_count, step_stride))
     test = encode_examples(spec, splits["test"])
     passes = LossEvaluator(build_model(complete_options(spec)), test).passes
-    for version, seconds, weights in versions:
+    for version, times, weights in versions:
         logits = _select_task_logits(torch.tensor(passes.compute_logits(weights)), test)
-        _print_accuracy(version, seconds, logits, test)
+        _print_accuracy(version, times, logits, test)
 
 
 def _record_versions(
-    cluster: LocalCluster, step_count: int, step_stride: int
-) -> Iterator[tuple[int, float, Vector]]:
-    """Yield the first version and then one per step_stride, with the seconds since the start."""
+    cluster: LocalCluster, counter: CpuCounter, step_count: int, step_stride: int
+) -> Iterator[tuple[int, dict[str, float], Vector]]:
+    """Yield the first version and then one per step_stride, with the times since the start."""
     start_time = time.monotonic()
-    cluster.start()
+    cluster.start(main_module=CpuCounter.__module__)
     with cluster.create_client("operator") as client:
         for min_version in itertools.chain([1], range(step_stride, step_count + 1, step_stride)):
             while (version := client.get_latest_model().version) < min_version:
                 time.sleep(POLL_INTERVAL_SECONDS)
-            yield version, time.monotonic() - start_time, decode_weights(client.download_weights(version))
+            role_seconds = counter.count_role_seconds()
+            times = {"seconds": time.monotonic() - start_time, "cpu_seconds": sum(role_seconds.values())}
+            times |= role_seconds | counter.count_job_seconds()
+            yield version, times, decode_weights(client.download_weights(version))
 
 
 def _load_data(directory: Path, model_name: str, seed: int) -> tuple[ModelSpec, dict[str, list[Example]]]:
@@ -155,11 +164,10 @@ def _select_task_logits(logits: torch.Tensor, batch: Batch) -> torch.Tensor:
     return logits.view(len(batch), -1, LABELS_PER_TASK)[np.arange(len(batch)), batch.tasks]
 
 
-def _print_accuracy(step: int, seconds: float, task_logits: torch.Tensor, batch: Batch) -> None:
+def _print_accuracy(step: int, times: dict[str, float], task_logits: torch.Tensor, batch: Batch) -> None:
     accuracy = float((task_logits.argmax(1).numpy() == batch.labels).mean())
-    print(
-        json.dumps({"step": step, "seconds": round(seconds, 1), "accuracy": round(accuracy, 4)}), flush=True
-    )
+    rounded_times = {name: round(seconds, 1) for name, seconds in times.items()}
+    print(json.dumps({"step": step, "accuracy": round(accuracy, 4), **rounded_times}), flush=True)
 
 
 if __name__ == "__main__":
