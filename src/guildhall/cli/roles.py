@@ -1,5 +1,6 @@
 """The `guildhall ROLE run` command, which every role's command group has."""
 
+import gc
 import pkgutil
 from pathlib import Path
 from typing import Annotated
@@ -23,6 +24,11 @@ def create_role_app(role: str, config_type: type[Settings] | None, help_text: st
     ) -> None:
         """Run one process in the foreground until SIGTERM or SIGINT."""
         argument = load_config(config, config_type) if config_type else config
-        pkgutil.resolve_name(f"guildhall.{role}.main:run_{role}")(argument)
+        # The imports create a million objects and hardly any garbage.
+        gc.disable()
+        run = pkgutil.resolve_name(f"guildhall.{role}.main:run_{role}")
+        gc.freeze()
+        gc.enable()
+        run(argument)
 
     return app

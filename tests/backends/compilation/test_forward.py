@@ -53,6 +53,7 @@ def test_model_above_the_workspace_limit_runs_eagerly(monkeypatch, caplog):
 
 
 def test_model_runs_eagerly_after_an_internal_compiler_error(monkeypatch, caplog):
+    monkeypatch.setenv("GUILDHALL_CODE_CACHE", "")
     monkeypatch.setattr(native, "generate_kernel", Mock(side_effect=RecursionError))
     assert compute_loss_error(create_model(PoolingEncoder), create_padded_batch(TEXT_SPEC, 0, 70)) < 1e-7
     assert "RecursionError" in caplog.text

@@ -2,7 +2,6 @@
 
 import fcntl
 import logging
-import os
 import re
 import shutil
 import subprocess
@@ -10,6 +9,7 @@ import tempfile
 from pathlib import Path
 
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
+from guildhall.system.cache_directory import get_cache_directory
 from guildhall.system.durable_files import write_file_atomically
 
 # Earlier patch releases can lose acknowledged writes. The guard reads and writes etcd's log format, so a
@@ -88,9 +88,7 @@ def _is_supported(binary: Path) -> bool:
 
 
 def _get_cached_binary() -> Path:
-    cache_directory = (
-        Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache").absolute() / "guildhall"
-    )
+    cache_directory = get_cache_directory()
     cache_directory.mkdir(parents=True, exist_ok=True)
     binary = cache_directory / "etcd"
     with (cache_directory / "etcd.lock").open("w") as lock_file:
