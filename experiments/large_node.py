@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from guildhall.client import Client
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import MemberSpec, SyntheticValidation, create_synthetic_spec
-from guildhall.config import AgentConfig, FileSource, load_config
+from guildhall.config import AgentConfig, Disclosure, FileSource, load_config
 from guildhall.data.file_dataset import FileDataset
 from guildhall.data.synthetic import SYNTHETIC_TASKS
 from guildhall.member.node_data import open_catalog
@@ -128,7 +128,9 @@ def main() -> None:
         spec = create_synthetic_spec(
             2, 1, validation=SyntheticValidation(sample_count=128), overrides=overrides
         )
-        member = MemberSpec(member_id=MEMBER_ID, nodes=(FileSource(paths=(path,)),), disclosure="members")
+        member = MemberSpec(
+            member_id=MEMBER_ID, nodes=(FileSource(paths=(path,)),), disclosure=Disclosure.MEMBERS
+        )
         spec = replace(spec, members=(*spec.members, member))
         with (
             LocalCluster.create(Path(directory, "cluster"), spec) as cluster,

@@ -98,7 +98,7 @@ def train_on_cluster(
     directory: Directory,
     model_name: str = MINILM,
     member_count: int = 9,
-    disclosure: Disclosure = "protected",
+    disclosure: Disclosure = Disclosure.PROTECTED,
     step_count: int = 150,
     step_stride: int = 10,
     seed: int = 0,

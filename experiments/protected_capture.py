@@ -30,7 +30,7 @@ from guildhall.cli.main import main
 from guildhall.cluster.generation import complete_new_model
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import ClusterSpec, MemberSpec, format_member_id
-from guildhall.config import FileSource
+from guildhall.config import Disclosure, FileSource
 from guildhall.custodian.core import CheckJob
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Example, encode_examples
@@ -115,18 +115,18 @@ def install_custodian_hook(recorder: Recorder) -> None:
 
 def run_recorded_agent(config_path: Path) -> None:
     """Record each visit's tokens as the ground truth, and the model that the first member receives."""
-    recorder, build_update = Recorder(config_path), ShareRunner._build_update
+    recorder, compute_gradient = Recorder(config_path), ShareRunner._compute_gradient
 
     def record_visit(runner: ShareRunner, request: Any, weights: Any, batch: Any) -> Any:
-        key = request.forward.visit.identity
+        key = request.visit.identity
         recorder.save_record(key, f"visit-{request.member_index}", tokens=batch.tokens[batch.create_mask()])
         if request.member_index == 0:
             recorder.save_record(
                 key, "model", weights=weights, scale=np.frombuffer(request.scale, np.float32)
             )
-        return build_update(runner, request, weights, batch)
+        return compute_gradient(runner, request, weights, batch)
 
-    mock.patch.object(ShareRunner, "_build_update", record_visit).start()
+    mock.patch.object(ShareRunner, "_compute_gradient", record_visit).start()
     run_agent(config_path)
 
 
@@ -166,7 +166,7 @@ def write_cooperative(
             MemberSpec(
                 member_id=format_member_id(index),
                 nodes=(source,),
-                disclosure="protected",
+                disclosure=Disclosure.PROTECTED,
                 # Quotas are proportional to the verified sizes.
                 max_sample_count=ROWS_PER_MEMBER * member_quota // PEER_QUOTA,
             )

@@ -10,10 +10,18 @@ import numpy as np
 from experiments.agents import Agent, VisitContext
 from guildhall.accounting.control import Member
 from guildhall.accounting.skill_totals import SkillTotals
+from guildhall.config import Disclosure
 from guildhall.data.masking import find_labelled_rows
 from guildhall.dataplane.arena import Arena
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.agent_messages import BackwardReply, BackwardRequest, ForwardReply, Hello
+from guildhall.formats.wire.agent_messages import (
+    BackwardReply,
+    BackwardRequest,
+    EmptyReply,
+    ForwardReply,
+    Hello,
+    LocalReply,
+)
 from guildhall.formats.wire.step_messages import MemberState
 from guildhall.learning.exclusion import omit_tasks
 from guildhall.learning.planner import get_sample_indexes
@@ -21,12 +29,13 @@ from guildhall.learning.traversal import EncoderPass, run_local_visit, run_trunk
 from guildhall.models.flat import FlatModel
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Send
+from guildhall.worker.attempts import Attempt, LocalAttempt
 from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.shard import FilterJob, Shard
 from guildhall.worker.timers import TimerSettings
-from guildhall.worker.visits import Attempt, RequestForward, TrunkJob
+from guildhall.worker.visits import RequestForward, TrunkJob
 
 # The shard's clock does not advance, so no timer expires.
 _NOW = 0.0
@@ -38,7 +47,7 @@ def create_shard(members: Sequence[Member], cursors: Mapping[int, int], skill_to
     for member in members:
         node = next(iter(member.nodes.values()))
         peer = PeerIdentity(node.node_id, "agent", member.member_id, node.certificate_serials[0])
-        hello = Hello("", node.sample_count, node.dataset_digest, discloses_to_members=True)
+        hello = Hello("", node.sample_count, node.dataset_digest, disclosure=Disclosure.MEMBERS)
         list(sessions.add_session(AgentSession(node.index, peer, hello)))
         member_cursors = {node.index: cursors.get(node.index, 0)}
         states.append(MemberState(member.member_id, member_cursors, skill_totals.get(member.index, {})))
@@ -65,9 +74,9 @@ def visit_member(
         match action := actions.popleft():
             case RequestForward(attempt):
                 actions += shard.handle_reply(attempt.session, node.run_forward(attempt), _NOW)
-            case TrunkJob(attempt, reply):
-                attempt.trunk_result = passes.run_trunk(attempt, reply, context.weights)
-                actions += shard.handle_trunk_result(attempt, attempt.trunk_result.cut_gradient.data, _NOW)
+            case TrunkJob():
+                result = action.attempt.trunk_result = passes.run_trunk(action.attempt, context.weights)
+                actions += shard.handle_trunk_result(attempt, result.cut_gradient.data, _NOW)
             case Send(_, BackwardRequest() as request):
                 actions += shard.handle_reply(attempt.session, node.run_backward(request), _NOW)
             case FilterJob():
@@ -82,7 +91,7 @@ class _NodeVisit:
         self._agent = agent
         self._context = context
 
-    def run_forward(self, attempt: Attempt) -> ForwardReply:
+    def run_forward(self, attempt: Attempt) -> ForwardReply | LocalReply | EmptyReply:
         context, request, node = self._context, attempt.request, attempt.node
         model, seed, encoder_size = context.model, request.dropout_seed, context.model.encoder_parameter_count
         indexes = get_sample_indexes(
@@ -94,8 +103,7 @@ class _NodeVisit:
         )
         batch = omit_tasks(self._agent.read_batch(context, indexes), request.excluded_tasks)
         if not len(batch):
-            empty = memoryview(b"")
-            return ForwardReply(attempt.key, empty, empty, empty)
+            return EmptyReply(attempt.key)
         rows = find_labelled_rows(model.spec, batch.tasks)
         gradient = None
         if len(rows) < len(batch):
@@ -103,19 +111,19 @@ class _NodeVisit:
         else:
             self._encoder_pass = EncoderPass(model, context.weights[:encoder_size], batch, seed)
             activations = self._agent.send_activations(context, self._encoder_pass.activations)
-            if attempt.is_local:
+            if isinstance(attempt, LocalAttempt):
                 cut_gradient, gradient = run_trunk(
                     model, context.weights, activations, batch.tasks, batch.labels, seed
                 )
-                gradient[:encoder_size] += self._compute_encoder_gradient(cut_gradient)
-        return ForwardReply(
-            visit=attempt.key,
-            activations=np.ascontiguousarray(activations[rows], np.float32).ravel().data,
-            tasks=np.ascontiguousarray(batch.tasks, np.int32).data,
-            labels=np.ascontiguousarray(batch.labels[rows], np.int32).data,
-            encoder_gradient=None if gradient is None else gradient[:encoder_size].data,
-            trunk_gradient=None if gradient is None else gradient[encoder_size:].data,
+                gradient = gradient[:encoder_size] + self._compute_encoder_gradient(cut_gradient)
+        fields = (
+            attempt.key,
+            np.ascontiguousarray(activations[rows], np.float32).ravel().data,
+            np.ascontiguousarray(batch.tasks, np.int32).data,
+            np.ascontiguousarray(batch.labels[rows], np.int32).data,
+            None,
         )
+        return ForwardReply(*fields) if gradient is None else LocalReply(*fields, gradient.data)
 
     def run_backward(self, request: BackwardRequest) -> BackwardReply:
         gradient = self._compute_encoder_gradient(np.asarray(request.cut_gradient))

@@ -48,7 +48,7 @@ def divide_rows(examples: list[Example], task_name: str, seed: int) -> list[list
 def measure_cooperative(
     clinc_directory: Path,
     output_directory: Path,
-    disclosure: Disclosure = "protected",
+    disclosure: Disclosure = Disclosure.PROTECTED,
     minilm: bool = False,
     step_count: int = 1024,
     seed: int = 0,
@@ -63,7 +63,7 @@ def measure_cooperative(
         MemberSpec(
             member_id=format_member_id(index),
             nodes=(write_source(output_directory / f"member-{index}.jsonl", rows),),
-            disclosure=disclosure if index < TARGET_COUNT else "members",
+            disclosure=disclosure if index < TARGET_COUNT else Disclosure.MEMBERS,
         )
         for index, rows in enumerate(divide_rows(splits["train"], tasks[0].name, seed))
     )

@@ -77,6 +77,14 @@ def trace_worker() -> None:
     def write_step(arguments: tuple[Any, ...], _: Any, start_time: float) -> None:
         write_event("step", step=arguments[1].step, start=start_time)
 
+    run_job = pkgutil.resolve_name(target := "guildhall.scoring.scorer._Scorer.run_job")
+
+    def trace_job(scorer: Any, job: Any) -> None:
+        name, start_time, cpu_seconds = job.value.function.__name__, time.monotonic(), time.process_time()
+        run_job(scorer, job)
+        write_event("job", name=name, start=start_time, cpu=time.process_time() - cpu_seconds)
+
+    mock.patch(target, trace_job).start()
     package = "guildhall.worker"
     observe_calls(f"{package}.shard.Shard.start_visit", record_visit_start)
     observe_calls(f"{package}.updates.ShardUpdates.filter_gradient", record_verdict, is_async=True)
@@ -106,7 +114,7 @@ def run_traced_agent(config_path: Path) -> None:
         _, request, reply, _ = arguments
         if hasattr(reply, "visit"):
             previous_seconds, state["cpu"] = state["cpu"], time.process_time()
-            state["node"] = getattr(getattr(request, "forward", request), "node_index", state["node"])
+            state["node"] = getattr(request, "node_index", state["node"])
             step, cpu_seconds = reply.visit.identity.step, state["cpu"] - previous_seconds
             write_event("exchange", step=step, node=state["node"], link=link_seconds, cpu=cpu_seconds)
 

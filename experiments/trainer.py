@@ -54,6 +54,7 @@ from guildhall.learning.update import (
 from guildhall.learning.vectors import compute_norm
 from guildhall.learning.verdict import Verdict
 from guildhall.scoring.rules import EvaluateRules
+from guildhall.worker.attempts import ConsentingAttempt
 from guildhall.worker.plan import StepPlan as WorkerPlan
 from guildhall.worker.updates import ShardUpdates
 
@@ -265,7 +266,9 @@ class ShardRunner:
                     scores[member.index] = score_update(update.value, member.index)
                     # With the visit's own seed, the sketches do not depend on shard_count.
                     seeded_passes = create_passes(model, job.attempt.request.dropout_seed)
-                    sketches.append(seeded_passes.sketch_samples([job.attempt], plan.batch_size))
+                    sketches.append(
+                        seeded_passes.sketch_samples([cast(ConsentingAttempt, job.attempt)], plan.batch_size)
+                    )
 
         asyncio.run(visit_members())
         entries = updates.create_entries(shard.finish_step())

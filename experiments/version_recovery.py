@@ -75,7 +75,10 @@ def create_spec(
         targets = [replace(members[0], nodes=(FileSource(paths=paths),))]
     if consenting_count is None:
         return replace(spec, members=(*targets, *peers))
-    members = [*targets, *(replace(member, disclosure="members") for member in peers[:consenting_count])]
+    members = [
+        *targets,
+        *(replace(member, disclosure=Disclosure.MEMBERS) for member in peers[:consenting_count]),
+    ]
     return replace(
         spec,
         members=tuple(replace(member, max_sample_count=None) for member in members),
@@ -177,7 +180,7 @@ def print_verification(cluster: LocalCluster, member_ids: list[str], step: int) 
 def record_run(
     clinc_directory: Path,
     output_directory: Path,
-    disclosure: Disclosure = "protected",
+    disclosure: Disclosure = Disclosure.PROTECTED,
     target_count: int = TARGET_COUNT,
     consenting_count: int | None = None,
     newcomer_step: int = 0,

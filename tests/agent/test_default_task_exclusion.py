@@ -1,7 +1,6 @@
 from types import SimpleNamespace
 from unittest.mock import Mock
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -10,7 +9,7 @@ from guildhall.accounting.profiles import ExcludeTask
 from guildhall.agent.visits import VisitRunner
 from guildhall.config import FileSource
 from guildhall.data.sources import open_dataset
-from guildhall.formats.wire.agent_messages import ForwardRequest, VisitIdentity, VisitKey
+from guildhall.formats.wire.agent_messages import LocalRequest, VisitIdentity, VisitKey
 from guildhall.member import preview
 from guildhall.member.recomputation import UpdateRecomputer
 from guildhall.models.factory import build_model
@@ -50,11 +49,10 @@ def test_excluded_default_task_includes_its_rows_with_a_blank_label(
 ):
     config, model = create_config(tmp_path, names), build_model(SPEC)
     dataset = open_dataset(config.data, SPEC, config.data_directory)
-    encoder, trunk = np.split(model.initial_weights, [model.encoder_parameter_count])
     key = VisitKey(VisitIdentity(0, 0), 0)
     profile = ClaimedProfile(tuple(ExcludeTask(SPEC.tasks[index].name) for index in excluded_tasks))
-    request = ForwardRequest(key, 0, 0, 0, 0, dataset.sample_count, encoder.data, profile, trunk.data)
-    assert len(VisitRunner(model, dataset, region="").run_request(request).tasks) == expected_count
+    request = LocalRequest(key, 0, 0, 0, 0, dataset.sample_count, profile, model.initial_weights.data)
+    assert VisitRunner(model, dataset, region="").run_request(request).row_count == expected_count
 
 
 @pytest.mark.parametrize("excluded_count", [1, 2], ids=["earlier agent", "current agent"])

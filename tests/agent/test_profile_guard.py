@@ -156,11 +156,8 @@ def test_pinning_replaces_the_keys_that_the_node_has_seen(path):
 
 def test_protected_node_evaluates_only_the_signed_probe(path):
     def create_request(samples):
-        forward, probe = (
-            create_struct(ForwardRequest, profile=SIGNED),
-            create_struct(EvaluatedProbe, samples=samples),
-        )
-        return create_struct(ShareRequest, forward=forward, probes={"risk": probe})
+        probe = create_struct(EvaluatedProbe, samples=samples)
+        return create_struct(ShareRequest, profile=SIGNED, probes={"risk": probe})
 
     guard = run_visits(path)
     guard.check_request(create_request(SAMPLES))

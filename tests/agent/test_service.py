@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from guildhall.accounting.enforced_profiles import ClaimedProfile
 from guildhall.agent import service
 from guildhall.agent.config_file import ConfigChangedError
 from guildhall.config import Endpoint
@@ -25,7 +26,7 @@ from guildhall.transport.connection import Connection, encode_frame
 from tests.support.coroutines import run_async
 
 EMPTY = memoryview(b"")
-REQUEST = ForwardRequest(VisitKey(VisitIdentity(0, 0), 0), 0, 0, 0, 0, 1, EMPTY)
+REQUEST = ForwardRequest(VisitKey(VisitIdentity(0, 0), 0), 0, 0, 0, 0, 1, ClaimedProfile(), EMPTY)
 COMPUTATION_SECONDS = 0.02
 QUEUE_SECONDS = 3.0
 inline_and_threaded = pytest.mark.parametrize("estimated_seconds", [0.0, 1.0])
@@ -33,7 +34,7 @@ inline_and_threaded = pytest.mark.parametrize("estimated_seconds", [0.0, 1.0])
 
 def compute_reply(request):
     time.sleep(COMPUTATION_SECONDS)
-    return ForwardReply(request.visit, EMPTY, EMPTY, EMPTY)
+    return ForwardReply(request.visit, EMPTY, EMPTY, EMPTY, None)
 
 
 async def serve_request(monkeypatch, estimated_seconds, run_request, check_consent, intercept_reply):
@@ -55,7 +56,6 @@ async def serve_request(monkeypatch, estimated_seconds, run_request, check_conse
 
     monkeypatch.setattr(service, "connect_to_worker", connect_to_worker)
     monkeypatch.setattr(service, "receive_first_route", AsyncMock(return_value=Route(())))
-    monkeypatch.setattr(service, "get_disclosure", Mock())
     config = Mock(
         workers=(Endpoint(name="worker-0", host="localhost", port=1),), data_directory=Path("absent")
     )

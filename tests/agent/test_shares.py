@@ -38,13 +38,14 @@ def runner(model):
     return ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY)
 
 
-def create_request(model, rules=(), authority=AUTHORITY):
-    weights = np.split(model.initial_weights, [model.encoder_parameter_count])
+def list_request_fields(model, rules=()):
     visit = messages.VisitKey(messages.VisitIdentity(1, 0), 0)
+    return visit, 0, 0, 0, 0, 8, ClaimedProfile(rules), model.initial_weights.data
+
+
+def create_request(model, rules=(), authority=AUTHORITY):
     return messages.ShareRequest(
-        forward=messages.ForwardRequest(
-            visit, 0, 0, 0, 0, 8, weights[0].data, ClaimedProfile(rules), weights[1].data
-        ),
+        *list_request_fields(model, rules),
         session_key=CustodianCore(authority.key).session_key,
         member_index=0,
         scale=np.ones(model.parameter_count, np.float32).data,
@@ -60,9 +61,9 @@ def create_request(model, rules=(), authority=AUTHORITY):
 
 
 def test_protected_node_answers_no_request_for_activations_or_gradients(model, runner):
-    forward = create_request(model).forward
-    backward = messages.BackwardRequest(forward.visit, memoryview(b""))
-    for request in forward, replace(forward, trunk_weights=None), backward:
+    fields = list_request_fields(model)
+    backward = messages.BackwardRequest(fields[0], memoryview(b""))
+    for request in messages.ForwardRequest(*fields), messages.LocalRequest(*fields), backward:
         with pytest.raises(PermissionDeniedError, match="forbids answering"):
             runner.run_request(request)
 
@@ -71,7 +72,7 @@ def test_protected_node_answers_no_request_for_activations_or_gradients(model, r
 def test_node_refuses_a_visit_that_would_repeat_too_many_of_its_rows(model, row_count, sample_count):
     dataset = SyntheticDataset(SyntheticSource(seed=0, sample_count=row_count), model.spec)
     request = create_request(model)
-    request = replace(request, forward=replace(request.forward, sample_count=sample_count))
+    request = replace(request, sample_count=sample_count)
     with pytest.raises(PermissionDeniedError, match=f"this node has {row_count:,}"):
         ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY).run_request(request)
 
@@ -106,7 +107,7 @@ def test_node_limits_its_update_to_a_fraction_of_the_floor_that_it_seals(
     )
     scale = np.full(model.parameter_count, 1e6, np.float32).data
     request = replace(create_request(model), session_key=core.session_key, scale=scale, clip_factor=1e9)
-    request = replace(request, forward=replace(request.forward, sample_count=sample_count))
+    request = replace(request, sample_count=sample_count)
 
     reply = runner.run_request(request)
 
@@ -142,4 +143,4 @@ def test_update_that_does_not_pass_the_requests_rules_stays_on_the_node(model, r
     reply = runner.run_request(create_request(model, rules=(MaxUpdateNorm(1e6), rule)))
 
     assert (reply.rule_index, reply.measurement is not None) == (1, is_vetoed)
-    assert (reply.share.nbytes, reply.sealed_seed) == (0, b"")
+    assert isinstance(reply, messages.VetoReply)

@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from guildhall.formats.entries import NOISE_NONCE_BYTES
 from guildhall.formats.wire.agent_messages import (
     CertificateRenewed,
     MessageFromAgent,
@@ -37,7 +38,8 @@ def test_handshake_of_a_released_agent_decodes_and_suits_that_agent(release, nam
 
 HELLO = {"type": "Hello", "model_digest": "ab", "sample_count": 1, "dataset_digest": "ab:cd"}
 VISIT_FAILED = {"type": "VisitFailed", "visit": [[1, 2], 0]}
-SHARE_REPLY = VISIT_FAILED | {"type": "ShareReply", "row_count": 1}
+SHARE_REPLY = VISIT_FAILED | {"type": "ShareReply", "row_count": 1, "noise_nonce": bytes(NOISE_NONCE_BYTES)}
+SHARE_REPLY |= {"skill_gains": [], "share": b"", "sealed_seed": b""}
 PONG = {"type": "Pong", "send_time": 1.0}
 
 

@@ -13,6 +13,7 @@ import numpy as np
 import uvloop
 from msgspec.structs import replace
 
+from guildhall.accounting.enforced_profiles import ClaimedProfile
 from guildhall.accounting.manifest import Task
 from guildhall.config import AgentConfig, Endpoint, FileSource, encode_config
 from guildhall.data.examples import Example
@@ -103,7 +104,7 @@ class RecordingWorker:
                 key, send_time = VisitKey(VisitIdentity(0, step), 0), time.monotonic()
                 start = step * VISIT_SAMPLE_COUNT
                 connection.send_message(
-                    ForwardRequest(key, 0, 0, 0, start, VISIT_SAMPLE_COUNT, self._weights)
+                    ForwardRequest(key, 0, 0, 0, start, VISIT_SAMPLE_COUNT, ClaimedProfile(), self._weights)
                 )
                 reply = await connection.receive_message()
                 self._visits.append((send_time, set(np.frombuffer(reply.labels, np.int32).tolist())))

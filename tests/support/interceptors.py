@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from guildhall.agent.main import run_agent
-from guildhall.formats.wire.agent_messages import Pong
+from guildhall.formats.wire.agent_messages import LocalRequest, Pong
 
 DEADLINE_SECONDS = 4.0
 DISTANT_MEMBER_ID = "member-000"
@@ -23,19 +23,19 @@ def truncate_tensor(data):
     return memoryview(data.tobytes()[:-4])
 
 
-# By member_id: a field of a reply, and the function that corrupts it. encoder_gradient is in the
-# BackwardReply of a split visit, and in the ForwardReply of a local one.
+# By member_id: a field of a reply, and the function that corrupts it. gradient is in the
+# BackwardReply of a split visit, and in the LocalReply of a local one.
 CORRUPTIONS = {
     "nan-activations": ("activations", fill_tensor(np.float32("nan"))),
     "short-activations": ("activations", truncate_tensor),
     "unknown-labels": ("labels", fill_tensor(np.int32(4))),
-    "infinite-gradient": ("encoder_gradient", fill_tensor(np.float32("inf"))),
-    "overflowing-gradient": ("encoder_gradient", fill_tensor(np.float32(3e38))),
-    "short-gradient": ("encoder_gradient", truncate_tensor),
-    "oversized-gradient": ("encoder_gradient", lambda data: memoryview(bytes(1 << 20))),
+    "infinite-gradient": ("gradient", fill_tensor(np.float32("inf"))),
+    "overflowing-gradient": ("gradient", fill_tensor(np.float32(3e38))),
+    "short-gradient": ("gradient", truncate_tensor),
+    "oversized-gradient": ("gradient", lambda data: memoryview(bytes(1 << 20))),
 }
 # By member_id: the reply with this field is late.
-LATE_FIELDS = {"late-forward": "activations", "late-backward": "encoder_gradient"}
+LATE_FIELDS = {"late-forward": "activations", "late-backward": "gradient"}
 
 
 def is_faulty_step(step):
@@ -67,7 +67,7 @@ def run_distant_agent(config_path):
     """Delay the replies of DISTANT_MEMBER_ID, and log the sample_start of each of its local visits."""
 
     def intercept_reply(request, reply, send_message):
-        if getattr(request, "trunk_weights", None) is not None:
+        if isinstance(request, LocalRequest):
             logging.warning("local visit with sample_start=%d", request.sample_start)
         asyncio.get_running_loop().call_later(DISTANT_ROUND_TRIP_SECONDS, send_message, reply)
 

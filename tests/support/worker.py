@@ -15,6 +15,7 @@ from guildhall.learning.verdict import PASSED
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Send
 from guildhall.worker.admission import AgentAdmission
+from guildhall.worker.attempts import LocalAttempt
 from guildhall.worker.core import WorkerCore
 from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.plan import StepPlan
@@ -169,8 +170,9 @@ class WorkerHarness:
                 case FilterJob(member):
                     self.shard.record_verdict(member.member_id, PASSED)
                 case RequestForward(attempt):
-                    gradient = EMPTY if attempt.is_local else None
-                    reply = messages.ForwardReply(attempt.key, EMPTY, EMPTY, EMPTY, gradient)
+                    reply = messages.ForwardReply(attempt.key, EMPTY, EMPTY, EMPTY, None)
+                    if isinstance(attempt, LocalAttempt):
+                        reply = messages.LocalReply(attempt.key, EMPTY, EMPTY, EMPTY, None, EMPTY)
                     self.send_reply(attempt.session.link, reply)
                 case Send(link, messages.BackwardRequest(visit)):
                     self.send_reply(link, messages.BackwardReply(visit, EMPTY))

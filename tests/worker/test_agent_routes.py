@@ -3,7 +3,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from guildhall.config import Endpoint
+from guildhall.config import Disclosure, Endpoint
 from guildhall.errors import PermissionDeniedError
 from guildhall.formats.wire.agent_messages import MESSAGE_VERSION, Hello, Route
 from guildhall.formats.wire.step_messages import SessionKey
@@ -55,7 +55,7 @@ def test_only_the_preflight_fails_for_a_node_that_every_step_would_skip(
 )
 def test_preflight_fails_for_the_only_protected_member_if_it_demands_two(worker):
     running, control = next(iter(worker.sessions.by_link.values())), worker.core.control
-    hello = replace(running.hello, is_preflight=True, sends_shares=True, min_member_count=2)
+    hello = replace(running.hello, is_preflight=True, disclosure=Disclosure.PROTECTED, min_member_count=2)
     *_, action = worker.admission.admit_agent(AgentSession("new", running.peer, hello), control)
     assert hasattr(action, "reason")
 
@@ -64,7 +64,7 @@ def test_admitted_agent_is_told_every_worker():
     workers = tuple(Endpoint(name=f"worker-{index}", host="localhost", port=1 + index) for index in range(4))
     admission = AgentAdmission(SessionRegistry(), workers, "digest", (), ())
     admission.update_routes({"archive": ("worker-0", "worker-1")})
-    hello = Hello("digest", 1, "data", discloses_to_members=True, message_version=MESSAGE_VERSION)
+    hello = Hello("digest", 1, "data", disclosure=Disclosure.MEMBERS, message_version=MESSAGE_VERSION)
     [action] = admission.admit_agent(AgentSession("link", Mock(member_id="archive"), hello), None)
     assert action.message == Route(workers[:2], all_workers=workers, message_version=MESSAGE_VERSION)
 

@@ -4,6 +4,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from guildhall.config import Disclosure
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire.agent_messages import MESSAGE_VERSION, Hello
 from guildhall.models.factory import build_model
@@ -36,19 +37,19 @@ def test_worker_must_have_the_precise_output_that_the_ledger_records():
 
 
 @pytest.mark.parametrize(
-    ("control", "precise_output", "sends_shares", "is_rejected"),
+    ("control", "precise_output", "disclosure", "is_rejected"),
     [
-        (create_model_control(OUTPUT), ROUNDED_OUTPUT, True, False),
-        (create_model_control(OUTPUT), OTHER_OUTPUT, False, True),
-        (create_model_control(UNSET), OTHER_OUTPUT, True, True),
+        (create_model_control(OUTPUT), ROUNDED_OUTPUT, Disclosure.PROTECTED, False),
+        (create_model_control(OUTPUT), OTHER_OUTPUT, Disclosure.OPERATOR, True),
+        (create_model_control(UNSET), OTHER_OUTPUT, Disclosure.PROTECTED, True),
     ],
 )
-def test_agent_must_show_that_it_has_the_model_code(control, precise_output, sends_shares, is_rejected):
+def test_agent_must_show_that_it_has_the_model_code(control, precise_output, disclosure, is_rejected):
     hello = Hello(
         "model",
         100,
         "data",
-        sends_shares=sends_shares,
+        disclosure=disclosure,
         precise_output=precise_output,
         message_version=MESSAGE_VERSION,
     )
@@ -62,7 +63,7 @@ def test_agent_must_show_that_it_has_the_model_code(control, precise_output, sen
 
 @pytest.mark.parametrize("fields", [{}, {"is_preflight": True}, {"message_version": MESSAGE_VERSION + 1}])
 def test_agent_of_another_release_is_refused_with_the_release_of_the_service(fields):
-    hello = Hello("model", 100, "data", discloses_to_members=True, **fields)
+    hello = Hello("model", 100, "data", disclosure=Disclosure.MEMBERS, **fields)
     session = AgentSession("link", PeerIdentity("first", "agent", "archive", "archive-first"), hello)
 
     (action,) = create_admission().admit_agent(session, create_model_control(UNSET))

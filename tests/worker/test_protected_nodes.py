@@ -1,6 +1,7 @@
 import pytest
 
 from guildhall.accounting.entries import Reason
+from guildhall.config import Disclosure
 from guildhall.formats.wire.agent_messages import Hello
 from tests.support.worker import NODE_IDS, WorkerHarness
 
@@ -12,10 +13,10 @@ from tests.support.worker import NODE_IDS, WorkerHarness
         ({}, {"noisy_member_count": 0}, Reason.ABSENT),
         ({"min_member_count": 3}, {"noisy_member_count": 3}, Reason.NONE),
         ({"min_member_count": 3}, {"noisy_member_count": 2}, Reason.SMALL_GROUP),
-        ({"min_member_count": 3, "discloses_to_members": True}, {"noisy_member_count": 0}, Reason.NONE),
-        ({"sends_shares": True}, {}, Reason.NO_CUSTODIAN),
+        ({"min_member_count": 3, "disclosure": Disclosure.MEMBERS}, {"noisy_member_count": 0}, Reason.NONE),
+        ({"disclosure": Disclosure.PROTECTED}, {}, Reason.NO_CUSTODIAN),
         (
-            {"sends_shares": True, "min_member_count": 2},
+            {"disclosure": Disclosure.PROTECTED, "min_member_count": 2},
             {"has_custodian": True, "protected_member_count": 1, "noisy_member_count": 2},
             Reason.SMALL_GROUP,
         ),
@@ -32,7 +33,10 @@ def test_node_is_visited_only_if_the_step_can_meet_its_own_demand(hello_fields, 
 
 def test_member_uses_its_other_node_while_one_lacks_its_custodian():
     worker = WorkerHarness()
-    for node_id, fields in ("first", {"sends_shares": True}), ("second", {"discloses_to_members": True}):
+    for node_id, fields in (
+        ("first", {"disclosure": Disclosure.PROTECTED}),
+        ("second", {"disclosure": Disclosure.MEMBERS}),
+    ):
         hello = Hello("model", 100, "data", min_member_count=4, **fields)
         worker.connect_agent(node_id, "archive", node_id, f"archive-{node_id}", hello)
     status = worker.sessions.build_status(1, worker.core.control)

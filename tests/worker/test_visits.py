@@ -3,8 +3,9 @@ import pytest
 from guildhall.accounting import events
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
-from guildhall.formats.wire.agent_messages import BackwardRequest, ForwardReply, Hello, Pong, VisitFailed
+from guildhall.formats.wire.agent_messages import BackwardRequest, Hello, LocalReply, Pong, VisitFailed
 from guildhall.formats.wire.step_messages import StartEpoch, WorkerStatus
+from guildhall.worker.attempts import LocalAttempt
 from guildhall.worker.shard import FilterJob, Shard
 from guildhall.worker.visits import RequestForward, TrunkJob
 from tests.support.worker import ARCHIVE_LINKS, EMPTY, MEMBER_IDS, QUOTA, WorkerHarness, get_initial_cursor
@@ -212,7 +213,10 @@ def test_distant_member_is_visited_first_and_locally_for_its_whole_period(worker
 
     assert worker.list_actions(RequestForward)[0].attempt is decisions["clinic"].attempt
     # A node of 100 samples could have supplied that many in each of the period's two steps.
-    assert (decisions["clinic"].attempt.is_local, decisions["clinic"].attempt.sample_count) == (True, 150)
+    assert (type(decisions["clinic"].attempt), decisions["clinic"].attempt.sample_count) == (
+        LocalAttempt,
+        150,
+    )
 
 
 def test_round_trip_excludes_the_time_for_which_the_node_or_the_worker_was_busy(worker):
@@ -221,7 +225,7 @@ def test_round_trip_excludes_the_time_for_which_the_node_or_the_worker_was_busy(
     (attempt,) = worker.list_attempts("archive")
     worker.advance_time(0.5)
 
-    reply = ForwardReply(attempt.key, EMPTY, EMPTY, EMPTY, EMPTY, busy_seconds=0.2)
+    reply = LocalReply(attempt.key, EMPTY, EMPTY, EMPTY, None, EMPTY, busy_seconds=0.2)
     attempt.session.queue_seconds = 0.05
     worker.deliver_reply(attempt.session.link, reply)
 

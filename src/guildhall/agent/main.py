@@ -18,7 +18,7 @@ from guildhall.agent.shares import ShareRunner
 from guildhall.agent.update_log import UpdateLogger
 from guildhall.agent.visits import VisitRunner, prepare_passes
 from guildhall.agent.warm_up import warm_up_agent
-from guildhall.config import AgentConfig, FileSource
+from guildhall.config import AgentConfig, Disclosure, FileSource
 from guildhall.data.consent import find_missing_consent, get_disclosure
 from guildhall.data.index.cleanup import erase_removed_text
 from guildhall.data.sources import Dataset
@@ -47,7 +47,7 @@ logger = logging.getLogger(__name__)
 def preload_agent(config: AgentConfig) -> None:
     """Build, compile and run the model, so that agents forked later share that work and memory."""
     model = build_model(config.model)
-    prepare_passes(model, sends_shares=bool(config.custodian_key))
+    prepare_passes(model, is_protected=bool(config.custodian_key))
     warm_up_agent(model)
 
 
@@ -67,19 +67,19 @@ def _prepare_model(config: AgentConfig) -> FlatModel | None:
         return None
     model = build_model(config.model)
     check_disclosure(model, config.allow_token_activations, config.allow_embedding_gradients)
-    if get_disclosure(config) != "members":
+    if get_disclosure(config).needs_noise:
         ensure_noise_key(config)
-    prepare_passes(model, sends_shares=get_disclosure(config) == "protected")
+    prepare_passes(model, is_protected=get_disclosure(config) == Disclosure.PROTECTED)
     return model
 
 
 def _create_runner(
     config: AgentConfig, model: FlatModel, dataset: Dataset, sample_seconds: float
 ) -> VisitRunner:
-    if (disclosure := get_disclosure(config)) == "members":
+    if (disclosure := get_disclosure(config)) == Disclosure.MEMBERS:
         return VisitRunner(model, dataset, config.region, sample_seconds)
     noise = ensure_noise_key(config), config.min_member_count or 1
-    if disclosure == "operator":
+    if disclosure == Disclosure.OPERATOR:
         return VisitRunner(model, dataset, config.region, sample_seconds, *noise)
     checker = ProbeChecker(config.data_directory / f"probe-mismatch-{config.name}.txt")
     custodian_key = config.custodian_key or ""
@@ -166,7 +166,7 @@ async def _serve_config(
     guard = ProfileGuard(config.data_directory / f"profile-{config.name}.toml", config.profile, model.digest)
 
     async def serve_dataset(dataset: Dataset) -> None:
-        is_protected = get_disclosure(config) == "protected"
+        is_protected = get_disclosure(config) == Disclosure.PROTECTED
         # Without a session, the node is not visited, and its member can use another.
         while is_protected and (shortage := describe_row_shortage(floor_spec, dataset.sample_count)):
             await run_until_renewal(config, _log_periodically(shortage))

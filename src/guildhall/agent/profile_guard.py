@@ -37,7 +37,7 @@ class ProfileGuard:
         """Raise ProfileRefusedError unless the node may answer request under the rules that it contains."""
         if isinstance(request, BackwardRequest):
             return
-        claim = (request.forward if isinstance(request, ShareRequest) else request).profile
+        claim = request.profile
         if claim != self._accepted_claim:
             self._accept_claim(claim)
         if DenyAll() in claim.rules:

@@ -13,17 +13,15 @@ from guildhall.agent.connector import Connector
 from guildhall.agent.known_workers import get_known_workers
 from guildhall.agent.visits import VisitRunner
 from guildhall.config import AgentConfig, Endpoint
-from guildhall.data.consent import get_disclosure
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import GuildhallError, ProfileRefusedError
 from guildhall.formats.wire.agent_messages import (
-    ForwardReply,
-    ForwardRequest,
+    FirstReply,
+    FirstRequest,
     Ping,
     Pong,
     Route,
     ShareReply,
-    ShareRequest,
     VisitFailed,
     VisitRequest,
 )
@@ -49,9 +47,7 @@ logger = logging.getLogger(__name__)
 
 def _get_arrival_time(connection: Connection, request: Message) -> float:
     """The wait of a visit's first request for this process is part of its reply's busy_seconds."""
-    queue_seconds = (
-        connection.measure_queue_seconds() if isinstance(request, ForwardRequest | ShareRequest) else 0.0
-    )
+    queue_seconds = connection.measure_queue_seconds() if isinstance(request, FirstRequest) else 0.0
     return time.monotonic() - queue_seconds
 
 
@@ -89,9 +85,8 @@ class AgentService:
             raise await self._errors.get()
 
     async def _serve_worker(self, endpoint: Endpoint) -> None:
-        hello = replace(self._runner.hello, discloses_to_members=get_disclosure(self._config) == "members")
         connection = await connect_to_worker(
-            endpoint, self._config.tls, hello, AGENT_CHANNEL, self._check_consent
+            endpoint, self._config.tls, self._runner.hello, AGENT_CHANNEL, self._check_consent
         )
         with contextlib.closing(connection):
             self._follow_route(endpoint, await receive_first_route(connection))
@@ -163,7 +158,7 @@ class AgentService:
     def _send_reply(
         self, connection: Connection, request: Message, reply: Message, arrival_time: float
     ) -> None:
-        if type(reply) is ForwardReply or type(reply) is ShareReply:
+        if isinstance(reply, FirstReply):
             reply = replace(reply, busy_seconds=time.monotonic() - arrival_time)
         if self._intercept_reply:
             self._intercept_reply(request, reply, functools.partial(self._send_with_consent, connection))

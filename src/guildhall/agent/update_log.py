@@ -3,8 +3,12 @@
 from guildhall.accounting.skill_totals import name_gains
 from guildhall.formats.wire.agent_messages import (
     BackwardReply,
+    BackwardRequest,
+    FirstRequest,
     ForwardReply,
     ForwardRequest,
+    LocalReply,
+    LocalRequest,
     ShareReply,
     ShareRequest,
     VisitRequest,
@@ -21,24 +25,21 @@ class UpdateLogger:
 
     def log_reply(self, request: VisitRequest, reply: Message) -> None:
         """Call this before reply is sent. A reply without an update is not logged."""
-        match request, reply:
-            case ForwardRequest() as forward, ForwardReply(tasks=tasks, encoder_gradient=None):
-                # A reply without samples leaves the runner's earlier forward pass in place.
-                if len(tasks):
-                    self._split_visit = _describe_visit(forward)
-            case ForwardRequest() as forward, ForwardReply():
-                self._log.append_visit(_describe_visit(forward))
-            case _, BackwardReply() if self._split_visit:
+        match request:
+            case ForwardRequest() if isinstance(reply, ForwardReply):
+                self._split_visit = _describe_visit(request)
+            case BackwardRequest() if isinstance(reply, BackwardReply) and self._split_visit:
                 self._log.append_visit(self._split_visit)
-            case ShareRequest(forward, skill_totals=totals), ShareReply(share=share, skill_gains=gains):
-                if len(share):
-                    visit = _describe_visit(forward)._replace(
-                        totals_hash=hash_skill_values(totals),
-                        gains_hash=hash_skill_values(name_gains(forward.profile.rules, gains)),
-                    )
-                    self._log.append_visit(visit)
+            case LocalRequest() if isinstance(reply, LocalReply):
+                self._log.append_visit(_describe_visit(request))
+            case ShareRequest() if isinstance(reply, ShareReply):
+                visit = _describe_visit(request)._replace(
+                    totals_hash=hash_skill_values(request.skill_totals),
+                    gains_hash=hash_skill_values(name_gains(request.profile.rules, reply.skill_gains)),
+                )
+                self._log.append_visit(visit)
 
 
-def _describe_visit(request: ForwardRequest) -> LoggedVisit:
+def _describe_visit(request: FirstRequest) -> LoggedVisit:
     step, attempt = request.visit.identity.step, request.visit.attempt
     return LoggedVisit(step, request.node_index, request.sample_start, request.sample_count, attempt)

@@ -51,7 +51,7 @@ def enroll_node(
             "which reveal its words. members: also train without the noise that hides those words "
             "from the other members. protected: never send them, and train only with --custodian-key."
         ),
-    ] = "protected",
+    ] = Disclosure.PROTECTED,
     custodian_key: Annotated[
         str | None, typer.Option(help="The key to pin. Obtain it from the custodian, not from the operator.")
     ] = None,
@@ -77,7 +77,7 @@ def enroll_node(
     )
     print_pinned_profile(config_path)
     print(f"Enrolled {node_id}. Check it with: guildhall node preflight --config {config_path}")
-    if disclosure == "protected":
+    if disclosure == Disclosure.PROTECTED:
         print(f"Note: {SHARE_DISCLOSURE if custodian_key else NO_CONSENT_REASON}.")
     else:
         print(f"This node consents to disclosure: {DISCLOSURE_RISKS[disclosure]}.")

@@ -17,7 +17,7 @@ from guildhall.accounting.settlement import Settlement
 from guildhall.client import Client
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import ClusterSpec, MemberSpec, SyntheticValidation, create_synthetic_spec
-from guildhall.config import SyntheticSource
+from guildhall.config import Disclosure, SyntheticSource
 from guildhall.errors import ConflictError, IntegrityError, UnavailableError
 
 VETOING_MEMBER = "clinic"
@@ -54,7 +54,7 @@ def create_demo_spec() -> ClusterSpec:
         MemberSpec(
             member_id=member_id,
             nodes=(SyntheticSource(seed=100 + index, sample_count=NODES_PER_MEMBER * 50_000_000),),
-            disclosure="protected",
+            disclosure=Disclosure.PROTECTED,
         )
         for index, member_id in enumerate(PROTECTED_MEMBER_IDS)
     )

@@ -133,7 +133,7 @@ class ClusterSpec(CooperativeSpec, frozen=True, kw_only=True):
     def count_custodians(self) -> int:
         if self.custodian_count is not None:
             return self.custodian_count
-        has_protected_member = any(member.disclosure == "protected" for member in self.members)
+        has_protected_member = any(member.disclosure == Disclosure.PROTECTED for member in self.members)
         return 2 if has_protected_member and not self.custodian else 0
 
 

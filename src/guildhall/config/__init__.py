@@ -1,5 +1,6 @@
 """Per-process TOML configuration. Unknown keys are refused; paths are relative to the file."""
 
+import enum
 import os
 from pathlib import Path
 from typing import Annotated, Literal, Self, TypeVar
@@ -20,11 +21,21 @@ PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=86400)]
 # The public key of the custodian's authority: a compressed P-256 point in hexadecimal.
 CustodianKey = Annotated[str, msgspec.Meta(pattern=r"^0[23][0-9a-f]{64}$", max_length=66)]
-# Who may recover a node's words: nobody, the operator's service, or also the other members.
 MemberCount = Annotated[int, msgspec.Meta(ge=1, le=65535)]
-Disclosure = Literal["protected", "operator", "members"]
 
 DEFAULT_MIN_FREE_BYTES = 512 << 20
+
+
+class Disclosure(enum.StrEnum):
+    """Who may recover a node's words: nobody, the operator's service, or also the other members."""
+
+    PROTECTED = "protected"
+    OPERATOR = "operator"
+    MEMBERS = "members"
+
+    @property
+    def needs_noise(self) -> bool:
+        return self != Disclosure.MEMBERS
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -8,10 +8,10 @@ _OPERATOR_RISK = (
 )
 # What a node accepts with each value under which it trains.
 DISCLOSURE_RISKS: dict[Disclosure, str] = {
-    "operator": f"{_OPERATOR_RISK}; noise hides most words from the other members, who can still test "
-    "whether a text that they know was used (see docs/privacy.md)",
-    "members": f"{_OPERATOR_RISK}; its updates have no noise, so every other member can recover words too "
-    "(see docs/privacy.md)",
+    Disclosure.OPERATOR: f"{_OPERATOR_RISK}; noise hides most words from the other members, who can still "
+    "test whether a text that they know was used (see docs/privacy.md)",
+    Disclosure.MEMBERS: f"{_OPERATOR_RISK}; its updates have no noise, so every other member can recover "
+    "words too (see docs/privacy.md)",
 }
 SHARE_DISCLOSURE = (
     'with disclosure="protected", each update is split between the service and the pinned custodian, who can '
@@ -33,11 +33,12 @@ NO_CONSENT_REASON = (
 
 def get_disclosure(config: AgentConfig) -> Disclosure:
     """Return the configured mode. The default protects all data except synthetic data."""
-    return config.disclosure or ("members" if isinstance(config.data, SyntheticSource) else "protected")
+    default = Disclosure.MEMBERS if isinstance(config.data, SyntheticSource) else Disclosure.PROTECTED
+    return Disclosure(config.disclosure or default)
 
 
 def find_missing_consent(config: AgentConfig) -> str | None:
     """Return why config lets the node send nothing about its data, or None."""
-    if (disclosure := get_disclosure(config)) == "protected" and not config.custodian_key:
+    if (disclosure := get_disclosure(config)) == Disclosure.PROTECTED and not config.custodian_key:
         return NO_CONSENT_REASON
-    return NO_ACCEPTANCE_REASON if disclosure != "members" and config.min_member_count is None else None
+    return NO_ACCEPTANCE_REASON if disclosure.needs_noise and config.min_member_count is None else None

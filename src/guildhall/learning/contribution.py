@@ -10,10 +10,9 @@ import numpy as np
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries
 from guildhall.accounting.fingerprints import Fingerprinter
-from guildhall.accounting.noise_floor import count_floor_samples
 from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
 from guildhall.formats.weights import Vector
-from guildhall.learning.update import UpdateBuilder, UpdateNorms, discount_update
+from guildhall.learning.update import UpdateBuilder, UpdateNorms
 from guildhall.learning.vectors import compute_dot_product
 from guildhall.learning.verdict import Verdict
 
@@ -44,25 +43,6 @@ class FilterResult(NamedTuple):
     norms: UpdateNorms = UpdateNorms(0.0, 0.0)
     # The product of the applied update with the result of compute_label_direction.
     label_product: float = 0.0
-
-
-def create_update(
-    step: UpdateParameters,
-    gradient: Vector,
-    sample_count: int,
-    discount: int,
-    trunk_start: int,
-    has_noise: bool = False,
-) -> UpdateNorms:
-    """Overwrite gradient, a sum over sample_count samples, with its update. Return its undiscounted norms.
-
-    The trunk's norm covers the elements from trunk_start on.
-    Raises InvalidInputError if gradient is not finite.
-    """
-    floor_count = count_floor_samples(step.control.manifest.model, sample_count) if has_noise else 0
-    norms = step.builder.scale_gradient(gradient, sample_count, trunk_start, floor_count)
-    discount_update(gradient, discount)
-    return norms
 
 
 def create_filter_result(

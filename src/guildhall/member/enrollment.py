@@ -45,7 +45,7 @@ def enroll_node(
     data_directory: Path | None = None,
     model_factory: str | None = None,
     replace_existing: bool = False,
-    disclosure: Disclosure = "protected",
+    disclosure: Disclosure = Disclosure.PROTECTED,
     custodian_key: str | None = None,
     recovery_key: str | None = None,
     report_key_files: Callable[[Sequence[Path]], None] = lambda _: None,

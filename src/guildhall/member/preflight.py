@@ -9,7 +9,7 @@ from datetime import UTC, datetime, timedelta
 
 from msgspec.structs import replace
 
-from guildhall.config import AgentConfig, Endpoint, FileSource, TlsConfig
+from guildhall.config import AgentConfig, Disclosure, Endpoint, FileSource, TlsConfig
 from guildhall.data.consent import DISCLOSURE_RISKS, SHARE_DISCLOSURE, find_missing_consent, get_disclosure
 from guildhall.data.file_dataset import FileDataset
 from guildhall.data.index.indexer import choose_process_count
@@ -98,9 +98,9 @@ def _check_disclosure(config: AgentConfig) -> str:
         "allow_embedding_gradients": config.allow_embedding_gradients,
     }
     check_disclosure(model, **settings)
-    if disclosure != "members" and get_noise_key_path(config).exists():
+    if disclosure.needs_noise and get_noise_key_path(config).exists():
         read_noise_key(config)
-    if disclosure == "protected":
+    if disclosure == Disclosure.PROTECTED:
         return SHARE_DISCLOSURE
     summary = (
         f"sends a task, a label and activations of shape {list(model.cut_shape)} per sample, "
@@ -125,7 +125,7 @@ def _check_data(config: AgentConfig) -> Check:
 
 
 def _require_protected_rows(config: AgentConfig, row_count: int) -> None:
-    sends_shares = get_disclosure(config) == "protected" and config.custodian_key
+    sends_shares = get_disclosure(config) == Disclosure.PROTECTED and config.custodian_key
     if sends_shares and (shortage := describe_row_shortage(resolve_local_copy(config.model), row_count)):
         raise InvalidInputError(shortage)
 
@@ -133,7 +133,7 @@ def _require_protected_rows(config: AgentConfig, row_count: int) -> None:
 async def _check_workers(config: AgentConfig, model: FlatModel | None) -> list[Check]:
     """Without a model, only the connection and the worker's certificate are checked."""
     digest, output = (model.digest, model.reference_output) if model else ("", ())
-    min_member_count = 1 if get_disclosure(config) == "members" else config.min_member_count or 1
+    min_member_count = 1 if get_disclosure(config) == Disclosure.MEMBERS else config.min_member_count or 1
     hello = Hello(digest, sample_count=0, dataset_digest="", reference_output=output, is_preflight=True)
     hello = replace(
         hello,
@@ -143,7 +143,7 @@ async def _check_workers(config: AgentConfig, model: FlatModel | None) -> list[C
     )
     results = await asyncio.gather(*(_check_worker(worker, config.tls, hello) for worker in config.workers))
     checks = [check for check, _ in results]
-    if get_disclosure(config) == "protected" and config.custodian_key:
+    if get_disclosure(config) == Disclosure.PROTECTED and config.custodian_key:
         checks.append(_check_custodian(config.custodian_key, [route for _, route in results if route]))
     return checks
 

@@ -21,20 +21,19 @@ from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.planner import derive_permutation_seed, derive_visit_seed, get_sample_indexes
 from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import run_visit
-from guildhall.learning.update import build_update, compute_scale, discount_update
+from guildhall.learning.update import UpdateBuilder, compute_scale
 from guildhall.learning.verdict import Verdict
 from guildhall.member.node_data import find_recorded_dataset
 from guildhall.member.step_state import StepState
 from guildhall.models.code_identity import find_code_mismatch
 from guildhall.models.factory import build_stored_model
-from guildhall.protection.noise import add_noise, compute_noise_deviation
 from guildhall.protection.noise_keys import (
     NoiseKeyError,
     find_noise_seed,
     get_noise_key_path,
     read_noise_key,
 )
-from guildhall.protection.shares import round_update
+from guildhall.protection.updates import UpdateNoise, create_update
 
 
 class MissingNodeError(InvalidInputError):
@@ -98,23 +97,17 @@ class UpdateRecomputer:
         policy = state.inputs.policy
         seed_version = step.step if step.format_version == 1 else state.traversed_version
         dropout_seed = derive_visit_seed(self.manifest.seed, seed_version, state.inputs.member.index)
-        gradient = run_visit(self._model, state.traversed_weights, batch, dropout_seed)
+        update = run_visit(self._model, state.traversed_weights, batch, dropout_seed)
         scale = compute_scale(policy, state.second_moment)
-        # Before format version 5, an update with noise had no further norm limit.
-        has_floor = noise_seed is not None and step.format_version >= 5
-        floor_count = count_floor_samples(self.manifest.model, len(batch)) if has_floor else 0
-        update = build_update(
-            gradient, scale, policy, step.learning_rate, len(batch), step.batch_size, floor_count
-        )
-        discount_update(update, state.discount)
-        if state.unit:
-            round_update(update, state.unit)
+        noise = None
         if noise_seed:
-            deviation = compute_noise_deviation(
-                step.learning_rate, step.batch_size, len(batch), state.discount
-            )
+            # Before format version 5, an update with noise had no further norm limit.
+            has_floor = step.format_version >= 5
+            floor_count = count_floor_samples(self.manifest.model, len(batch)) if has_floor else 0
             key = StepKey(step.epoch, step.step)
-            add_noise(update, noise_seed, key, state.inputs.member.index, deviation, state.unit)
+            noise = UpdateNoise(noise_seed, key, state.inputs.member.index, floor_count)
+        builder = UpdateBuilder(scale, policy, step.learning_rate, step.batch_size)
+        create_update(builder, update, len(batch), state.discount, noise, unit=state.unit)
         return update
 
     def evaluate_rules(

@@ -22,16 +22,17 @@ from guildhall.accounting.noise_floor import (
     count_floor_samples,
     is_noise_fingerprint,
 )
-from guildhall.accounting.profiles import get_skill_names
 from guildhall.accounting.records import SupplementaryNoise
 from guildhall.accounting.skill_totals import MemberTotals
-from guildhall.backends.selection import get_backend
 from guildhall.dataplane.arena import Shared
 from guildhall.errors import GuildhallError, InvalidInputError
 from guildhall.formats.entries import DISCOUNT_SCALE
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire import custodian_messages as messages
-from guildhall.formats.wire.agent_messages import EvaluatedProbe, ForwardRequest, ShareReply, ShareRequest
+from guildhall.formats.wire.agent_messages import (
+    ProtectedReply,
+    ShareReply,
+)
 from guildhall.formats.wire.peer_messages import ShareSum
 from guildhall.formats.wire.step_messages import SessionKey, StartStep
 from guildhall.learning.contribution import FilterResult
@@ -42,9 +43,9 @@ from guildhall.learning.verdict import Verdict
 from guildhall.models.flat import FlatModel
 from guildhall.protection.links import CustodianLinks
 from guildhall.protection.projections import Floats, Projection, Projector, compute_exact_fingerprint
-from guildhall.protection.requests import copy_probe, read_verdict
 from guildhall.protection.shares import Share, compute_unit
-from guildhall.scoring.jobs import SharedBaseline, SharedProbe
+from guildhall.protection.verdicts import read_verdict
+from guildhall.scoring.jobs import SharedBaseline
 from guildhall.system.computation_runner import ComputationRunner
 from guildhall.transport.tensors import view_tensor
 
@@ -99,9 +100,7 @@ class ShareCollector:
         self._services = services
         self._baseline = baseline
         self._length = services.model.parameter_count
-        self._backend = get_backend(services.model).description
         self._unit = compute_unit(plan.learning_rate, plan.batch_size)
-        self._probes: dict[str, EvaluatedProbe] = {}
         self._unchecked_shares: list[_PendingShare] = []
         self._check_lock = asyncio.Lock()
         self._projector: Projector | None = None
@@ -112,38 +111,9 @@ class ShareCollector:
         self._previous_batch_size = 0
         self._has_logged_failure = False
 
-    async def load_probes(
-        self, members: Iterable[Member], receive_probe: Callable[[str], Awaitable[SharedProbe | None]]
-    ) -> None:
-        """This precedes all visits, so that no visit's duration includes the wait."""
-        for skill in sorted(get_skill_names(rule for member in members for rule in member.profile.rules)):
-            if probe := await receive_probe(skill):
-                await self._services.runner.wait_for_time_slice()
-                self._probes[skill] = copy_probe(probe)
-
-    def create_request(
-        self, forward: ForwardRequest, member: Member, skill_totals: MemberTotals, scale: Vector
-    ) -> ShareRequest:
-        """member has the profile that the step pinned."""
-        policy, rules = self._control.policy, member.profile.rules
-        return ShareRequest(
-            forward=forward,
-            session_key=self._session_key,
-            member_index=member.index,
-            scale=scale.data,
-            learning_rate=self._plan.learning_rate,
-            batch_size=self._plan.batch_size,
-            policy_learning_rate=policy.learning_rate,
-            clip_factor=policy.clip_factor,
-            discount=self._plan.discounts[member.index],
-            skill_totals=skill_totals,
-            probes={skill: self._probes[skill] for skill in get_skill_names(rules) & self._probes.keys()},
-            backend=self._backend,
-        )
-
     async def check_reply(
         self,
-        reply: ShareReply,
+        reply: ProtectedReply,
         member: Member,
         skill_totals: MemberTotals,
         row_count: int,
@@ -152,7 +122,7 @@ class ShareCollector:
         """Return the member's verdict. An applied one holds only if the NoiseExchange does not skip it."""
         try:
             verdict = read_verdict(reply, member.profile.rules, skill_totals)
-            if verdict.status != Status.APPLIED:
+            if not isinstance(reply, ShareReply):
                 return verdict
             share = view_tensor("share", reply.share, np.int32, (self._length,))
         except InvalidInputError as error:

@@ -182,7 +182,7 @@ class WorkerServer:
         if isinstance(message, agent_messages.Pong):
             self.sessions.record_pong(session, message.send_time, now)
         elif isinstance(message, agent_messages.VisitReply) and (trainer := self._trainer):
-            if isinstance(message, agent_messages.ForwardReply | agent_messages.ShareReply):
+            if isinstance(message, agent_messages.FirstReply):
                 session.queue_seconds = cast(Connection, session.link).measure_queue_seconds()
             trainer.perform_actions(trainer.shard.handle_reply(session, message, now))
 

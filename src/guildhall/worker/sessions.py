@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from guildhall.accounting.control import ControlState, Node
 from guildhall.accounting.events import NodeDataChanged
+from guildhall.config import Disclosure
 from guildhall.formats.wire.agent_messages import Hello, Ping
 from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.ledger.control.lost_certificates import is_lost_certificate
@@ -25,7 +26,7 @@ class AgentSession:
     ping_seconds: float = 0.0
     next_ping_time: float = 0.0
     pong_time: float = 0.0
-    # How long its latest ForwardReply waited in the socket for this process.
+    # How long its latest FirstReply waited in the socket for this process.
     queue_seconds: float = 0.0
     # The timeout of a request that failed. The node is not visited until it answers a ping within that time.
     missed_timeout_seconds: float | None = None
@@ -149,8 +150,9 @@ class SessionRegistry:
                 data_changes.append(change)
             elif node and node.sample_count and not session.has_failed:
                 ready_member_ids.add(member_id)
-                if hello.needs_noise:
-                    minimums = protected_minimums if hello.sends_shares else operator_minimums
+                if hello.disclosure.needs_noise:
+                    is_protected = hello.disclosure == Disclosure.PROTECTED
+                    minimums = protected_minimums if is_protected else operator_minimums
                     count = hello.min_member_count
                     minimums[member_id] = min(count, minimums.get(member_id, count))
                 else:

@@ -16,11 +16,12 @@ from guildhall.accounting.skill_totals import MemberTotals, advance_member_total
 from guildhall.formats.wire.agent_messages import VisitReply
 from guildhall.formats.wire.step_messages import MemberState
 from guildhall.learning.verdict import Verdict
+from guildhall.worker.attempts import Attempt, VisitRequest
 from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.timers import Timers, TimerSettings
-from guildhall.worker.visits import Attempt, Visit, VisitAction, VisitRequest, create_visit_request
+from guildhall.worker.visits import Visit, VisitAction, create_visit_request
 
 
 @dataclass(slots=True)

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from guildhall.accounting.control import ControlState
+from guildhall.backends.selection import get_backend
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective
 from guildhall.dataplane.host import HostGroup
@@ -36,6 +37,7 @@ from guildhall.worker.passes import VisitPasses
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import SessionRegistry
 from guildhall.worker.shard import Decision, Shard, ShardAction
+from guildhall.worker.share_requests import ShareRequests
 from guildhall.worker.timers import TimerSettings
 from guildhall.worker.updates import ShardUpdates
 
@@ -169,17 +171,25 @@ class EpochTrainer:
         components = self._components
         receive_probe = functools.cache(lambda skill: self._start_task(self._receive_probe(plan.step, skill)))
         evaluator = RuleEvaluator(components.scoring, parent, receive_probe)
-        shares = None
+        shares = share_requests = None
         start_baseline = functools.cache(lambda: self._start_baseline(plan, parent))
         if plan.message.session_key:
             services = ShareServices(components.scoring.model, components.custodians, components.runner)
             # Shares are scored before their sum is released, so that no custodian can fail between the two.
             shares = ShareCollector(plan.message, plan.control, services, start_baseline())
             members = map(plan.control.members.__getitem__, self.shard.member_ids)
-            await shares.load_probes(plan.filter_visited_members(members), receive_probe)
+            backend = get_backend(components.scoring.model).description
+            share_requests = ShareRequests(plan, parent.value, backend)
+            await share_requests.load_probes(plan.filter_visited_members(members), receive_probe)
         updates = ShardUpdates(plan, parent.value, evaluator.evaluate_rules, components.passes, shares)
         self._collector = GradientCollector(
-            self.shard, parent, updates, components.passes, components.runner, self._start_task
+            self.shard,
+            parent,
+            updates,
+            components.passes,
+            share_requests,
+            components.runner,
+            self._start_task,
         )
         decisions = await self._collector.collect_step(plan)
         self._collector = None

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting import events
 from guildhall.accounting.entries import decode_entries
-from guildhall.formats.wire.agent_messages import ForwardRequest
+from guildhall.formats.wire.agent_messages import FirstRequest
 from guildhall.testing.simulator.agent import SimulatedAgent
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
@@ -19,7 +19,7 @@ def test_increase_of_the_quotas_skips_no_member_and_aborts_no_step(monkeypatch, 
     answer_request = SimulatedAgent._answer_request
 
     def answer_slowly(self, connection, request, busy_seconds):
-        seconds = SAMPLE_SECONDS * request.sample_count if isinstance(request, ForwardRequest) else 0
+        seconds = SAMPLE_SECONDS * request.sample_count if isinstance(request, FirstRequest) else 0
         self._process.call_later(seconds, answer_request, self, connection, request, busy_seconds + seconds)
 
     def list_changes(control):

@@ -1,17 +1,23 @@
 """Messages between an agent and a worker. The agent dials; tensors are raw little-endian bytes.
 
+A visit is one of three kinds. Its first request can also be answered by EmptyReply, and any by VisitFailed.
+
+    split:      ForwardRequest, ForwardReply, BackwardRequest, BackwardReply
+    local:      LocalRequest, LocalReply
+    protected:  ShareRequest, and ShareReply or VetoReply
+
 No message names a member or node: the worker takes both from the agent's certificate.
 """
 
-from typing import Annotated
+from typing import Annotated, ClassVar
 
 from msgspec import Meta, Struct
 
 from guildhall.accounting.enforced_profiles import ClaimedProfile
 from guildhall.accounting.events import SampleCount
 from guildhall.accounting.manifest import ReferenceOutput
-from guildhall.accounting.profiles import MAX_RULE_COUNT, Rules
-from guildhall.config import Endpoint, MemberCount, Region
+from guildhall.accounting.profiles import MAX_RULE_COUNT
+from guildhall.config import Disclosure, Endpoint, MemberCount, Region
 from guildhall.formats.entries import NOISE_NONCE_BYTES
 from guildhall.formats.wire.step_messages import Message, SessionKey
 
@@ -59,22 +65,16 @@ class Hello(Message, frozen=True):
     # Asks only for the answer: the worker opens no session, so a running agent keeps its own.
     is_preflight: bool = False
     region: Region = ""
-    # Whether the agent accepts ForwardRequest.trunk_weights. False above MAX_LOCAL_TRUNK_PARAMETERS.
+    # Whether the agent accepts a LocalRequest. False above MAX_LOCAL_TRUNK_PARAMETERS.
     can_run_trunk: bool = False
-    # Whether the node's updates may be applied without noise, which reveals its words to the members.
-    discloses_to_members: bool = False
-    # Whether the node answers ShareRequest. It then answers no ForwardRequest.
-    sends_shares: bool = False
+    # A protected node answers only ShareRequest, and any other node never does.
+    disclosure: Disclosure = Disclosure.OPERATOR
     precise_output: ReferenceOutput = ()
     # Of the rows as the files store them, which no model changes. Empty while indexing or without files.
     source_digest: Digest = ""
     # See AgentConfig.
     min_member_count: MemberCount = 1
     message_version: int = 0
-
-    @property
-    def needs_noise(self) -> bool:
-        return self.sends_shares or not self.discloses_to_members
 
 
 class SignedRenewal(Struct, frozen=True):
@@ -95,46 +95,73 @@ class CertificateRenewed(Message, frozen=True):
     certificate_pem: Pem
 
 
-class ForwardReply(Message, frozen=True):
+class FirstReply(Message, frozen=True, kw_only=True):
+    """The answer to a FirstRequest."""
+
+    # From the request's arrival on the host until this reply. The worker takes the rest for distance.
+    busy_seconds: Seconds = 0.0
+
+
+class EmptyReply(FirstReply, frozen=True):
+    """The profile excludes every requested sample."""
+
+    visit: VisitKey
+    row_count: ClassVar[int] = 0
+
+
+class ConsentingReply(FirstReply, frozen=True):
     """An int32 task index per sample. Per labelled sample: float32 activations and an int32 label index."""
 
     visit: VisitKey
     activations: memoryview
     tasks: memoryview
     labels: memoryview
-    # Set in a local visit, which then needs no BackwardRequest.
-    encoder_gradient: memoryview | None = None
-    # The rest of the gradient. Set if a sample is unlabelled, because the worker then cannot compute it.
-    trunk_gradient: memoryview | None = None
-    # From the request's arrival on the host until this reply. The worker takes the rest for distance.
-    busy_seconds: Seconds = 0.0
     # Set by a node with disclosure="operator". The worker adds the noise to the update.
-    noise: NoiseSeed | None = None
+    noise: NoiseSeed | None
+
+    @property
+    def row_count(self) -> int:
+        return self.tasks.nbytes // 4
+
+
+class ForwardReply(ConsentingReply, frozen=True):
+    pass
+
+
+class LocalReply(ConsentingReply, frozen=True):
+    # The encoder's gradient. With an unlabelled sample, the trunk's follows: the worker cannot compute it.
+    gradient: memoryview
 
 
 class BackwardReply(Message, frozen=True):
     visit: VisitKey
-    encoder_gradient: memoryview
+    # The encoder's.
+    gradient: memoryview
 
 
-class ShareReply(Message, frozen=True):
-    """The verdict of the node's rules. Only an update that has passed them is sent, as two shares."""
-
+class ProtectedReply(FirstReply, frozen=True):
     visit: VisitKey
     # The samples that no rule excluded.
     row_count: Annotated[int, Meta(ge=0)]
-    # The rule that vetoed the update with measurement, or that could not be evaluated if that is None.
-    rule_index: Annotated[int, Meta(ge=0)] | None = None
-    measurement: Measurement | None = None
-    skill_gains: Annotated[tuple[SkillGain, ...], Meta(max_length=MAX_RULE_COUNT)] = ()
-    # Of int32: the update in fixed point and without its noise, minus the mask.
-    share: memoryview = memoryview(b"")
-    # The seeds of the mask and the noise, for the custodian process with the request's session_key.
-    sealed_seed: SealedSeed = b""
-    # See ForwardReply.
-    busy_seconds: Seconds = 0.0
     # See NoiseSeed.
-    noise_nonce: NoiseNonce = bytes(NOISE_NONCE_BYTES)
+    noise_nonce: NoiseNonce
+
+
+class ShareReply(ProtectedReply, frozen=True):
+    """An update that has passed the node's rules, as two shares."""
+
+    skill_gains: Annotated[tuple[SkillGain, ...], Meta(max_length=MAX_RULE_COUNT)]
+    # Of int32: the update in fixed point and without its noise, minus the mask.
+    share: memoryview
+    # The seeds of the mask and the noise, for the custodian process with the request's session_key.
+    sealed_seed: SealedSeed
+
+
+class VetoReply(ProtectedReply, frozen=True):
+    """The rule that vetoed the update with measurement, or that could not be evaluated if that is None."""
+
+    rule_index: Annotated[int, Meta(ge=0)]
+    measurement: Measurement | None
 
 
 class VisitFailed(Message, frozen=True):
@@ -165,18 +192,28 @@ class Rejection(Message, frozen=True):
     reason: str
 
 
-class ForwardRequest(Message, frozen=True):
+class FirstRequest(Message, frozen=True):
+    """Starts a visit, and selects its samples."""
+
     visit: VisitKey
     permutation_seed: int
     dropout_seed: int
     node_index: int
     sample_start: int
     sample_count: Annotated[int, Meta(ge=1, le=65535)]
-    encoder_weights: memoryview
-    # The node omits the rows of the tasks that it excludes. If none remains, an empty reply ends the visit.
-    profile: ClaimedProfile = ClaimedProfile()
-    # The rest of the parameter vector. It makes the visit local: the node computes the cut gradient itself.
-    trunk_weights: memoryview | None = None
+    # The node omits the rows of the tasks that it excludes.
+    profile: ClaimedProfile
+
+
+class ForwardRequest(FirstRequest, frozen=True):
+    # The encoder's.
+    weights: memoryview
+
+
+class LocalRequest(FirstRequest, frozen=True):
+    """The node computes the cut gradient itself, from the whole parameter vector."""
+
+    weights: memoryview
 
 
 class EvaluatedProbe(Struct, frozen=True):
@@ -191,10 +228,10 @@ class EvaluatedProbe(Struct, frozen=True):
     logit_error: float
 
 
-class ShareRequest(Message, frozen=True):
-    """A local visit, with all that the node needs to build its update and to evaluate the pinned rules."""
+class ShareRequest(FirstRequest, frozen=True):
+    """All that the node needs to build its update and to evaluate the pinned rules."""
 
-    forward: ForwardRequest
+    weights: memoryview
     session_key: SessionKey
     member_index: int
     scale: memoryview
@@ -208,14 +245,6 @@ class ShareRequest(Message, frozen=True):
     probes: dict[str, EvaluatedProbe]
     # The description of the backend that evaluated them.
     backend: str
-
-    @property
-    def visit(self) -> VisitKey:
-        return self.forward.visit
-
-    @property
-    def rules(self) -> Rules:
-        return self.forward.profile.rules
 
 
 class BackwardRequest(Message, frozen=True):
@@ -231,7 +260,7 @@ class Ping(Message, frozen=True):
     is_excluded: bool = False
 
 
-VisitRequest = ForwardRequest | BackwardRequest | ShareRequest
-VisitReply = ForwardReply | BackwardReply | ShareReply | VisitFailed
+VisitRequest = ForwardRequest | BackwardRequest | LocalRequest | ShareRequest
+VisitReply = ForwardReply | BackwardReply | LocalReply | ShareReply | VetoReply | EmptyReply | VisitFailed
 MessageFromAgent = Hello | VisitReply | Pong
 MessageToAgent = Route | Rejection | VisitRequest | Ping

@@ -16,7 +16,7 @@ from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.export_format import Frame, StepFrame
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
-from guildhall.config import SyntheticSource
+from guildhall.config import Disclosure, SyntheticSource
 from guildhall.data.batch import decode_batch
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import decode_checkpoint, decode_weights
@@ -120,7 +120,7 @@ def _derive_noise_keys(evidence: Evidence) -> dict[int, bytes]:
     keys = {
         (member.member_id, node_id): derive_synthetic_key(cast(SyntheticSource, source))
         for member in create_members(evidence.workload)
-        if member.disclosure == "protected"
+        if member.disclosure == Disclosure.PROTECTED
         for node_id, source in member.get_node_sources().items()
     }
     return {index: keys[node] for index, node in enumerate(evidence.ledger.nodes) if node in keys}

@@ -40,7 +40,7 @@ class _NodeDataset:
 
 
 class SimulatedAgent:
-    """check_request receives each ForwardRequest.
+    """check_request receives each FirstRequest.
 
     Some computations are slow while has_random_failures holds, and get_extra_seconds is added to each.
     """
@@ -51,7 +51,9 @@ class SimulatedAgent:
         node_index: int,
         workers: Sequence[Endpoint],
         context: ssl.SSLContext,
-        check_request: Callable[[messages.ForwardRequest], None],
+        check_request: Callable[
+            [messages.ForwardRequest | messages.LocalRequest | messages.ShareRequest], None
+        ],
         has_random_failures: Callable[[], bool],
         get_extra_seconds: Callable[[], float],
     ) -> None:
@@ -63,16 +65,14 @@ class SimulatedAgent:
         self._has_random_failures = has_random_failures
         self._get_extra_seconds = get_extra_seconds
         self._is_split_only = self._random.random() < SPLIT_ONLY_PROBABILITY
-        self._has_noise = False
         region = process.network.regions[process.name]
         self._dataset = _NodeDataset(node_index, process.identity.member_id)
         self._runner = VisitRunner(get_flat_model(), self._dataset, region)
 
     def require_noise(self, disclosure: Disclosure, min_member_count: int) -> None:
         """Call this before the connector runs."""
-        self._has_noise = True
         arguments = get_flat_model(), self._dataset, self._runner.hello.region, 0
-        if disclosure == "protected":
+        if disclosure == Disclosure.PROTECTED:
             self._is_split_only = False
             self._runner = ShareRunner(*arguments, CUSTODIAN_KEY, model.NOISE_KEY, min_member_count)
         else:
@@ -83,11 +83,7 @@ class SimulatedAgent:
             endpoint, self._context, "worker", AGENT_CHANNEL, CONNECT_TIMEOUT_SECONDS
         )
         try:
-            hello = replace(
-                self._runner.hello,
-                can_run_trunk=not self._is_split_only,
-                discloses_to_members=not self._has_noise,
-            )
+            hello = replace(self._runner.hello, can_run_trunk=not self._is_split_only)
             connection.send_message(hello)
             await self._receive_requests(endpoint, connection)
         finally:
@@ -117,14 +113,12 @@ class SimulatedAgent:
         request: messages.VisitRequest,
         busy_seconds: float,
     ) -> None:
-        if isinstance(request, messages.ShareRequest):
-            self._check_request(request.forward)
-        if isinstance(request, messages.ForwardRequest):
+        if isinstance(request, messages.FirstRequest):
             self._check_request(request)
         try:
             reply: messages.VisitReply = self._runner.run_request(request)
         except NotFoundError:
             reply = messages.VisitFailed(request.visit)
-        if isinstance(reply, messages.ForwardReply | messages.ShareReply):
+        if isinstance(reply, messages.FirstReply):
             reply = replace(reply, busy_seconds=busy_seconds)
         connection.send_message(reply)

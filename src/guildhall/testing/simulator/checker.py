@@ -12,7 +12,7 @@ from guildhall.accounting.records import Head, StepPayload, StepRecord, compute_
 from guildhall.accounting.settlement import Settlement
 from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.agent_messages import ForwardRequest
+from guildhall.formats.wire.agent_messages import ForwardRequest, LocalRequest, ShareRequest
 from guildhall.ledger.keyspace import keys
 from guildhall.testing.checks.reference_weights import ReferenceStep, compute_reference_weights
 from guildhall.testing.memory_store import MemoryStore
@@ -72,11 +72,12 @@ class SafetyChecker:
     def record_model(self, weights: Vector) -> None:
         self._shared_models.add(_identify_model(weights))
 
-    def check_request(self, request: ForwardRequest) -> None:
+    def check_request(self, request: ForwardRequest | LocalRequest | ShareRequest) -> None:
         """Anything but a model, such as the content of a reused slot, could be another member's update."""
-        if request.encoder_weights.tobytes() not in self._shared_models:
+        if request.weights.tobytes()[: 4 * FEATURE_COUNT] not in self._shared_models:
             raise ViolationError(f"node_index={request.node_index} received weights that are not a model's")
-        self.occurrences[Occurrence.LOCAL_VISIT if request.trunk_weights else Occurrence.SPLIT_VISIT] += 1
+        is_split = isinstance(request, ForwardRequest)
+        self.occurrences[Occurrence.SPLIT_VISIT if is_split else Occurrence.LOCAL_VISIT] += 1
         epoch = request.visit.identity.epoch
         if self._request_epochs.setdefault((request.node_index, request.sample_start), epoch) != epoch:
             self.occurrences[Occurrence.RANGE_OF_ABORTED_STEP] += 1

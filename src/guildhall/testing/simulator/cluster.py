@@ -123,8 +123,12 @@ class ClusterShape:
     def get_disclosure(self, member_index: int) -> Disclosure:
         first_protected_index = self.member_count - self.protected_member_count
         if member_index >= first_protected_index:
-            return "protected"
-        return "operator" if member_index >= first_protected_index - self.operator_member_count else "members"
+            return Disclosure.PROTECTED
+        return (
+            Disclosure.OPERATOR
+            if member_index >= first_protected_index - self.operator_member_count
+            else Disclosure.MEMBERS
+        )
 
     def get_node_ids(self) -> dict[str, list[str]]:
         member_ids = [f"member-{index}" for index in range(self.member_count)]
@@ -169,7 +173,7 @@ class SimulatedCluster:
         noise_keys = {
             node_index: model.NOISE_KEY
             for node_index in range(shape.member_count * shape.nodes_per_member)
-            if shape.get_disclosure(node_index // shape.nodes_per_member) != "members"
+            if shape.get_disclosure(node_index // shape.nodes_per_member).needs_noise
         }
         self.checker = SafetyChecker(genesis, self.store, self.disks, noise_keys)
 
@@ -266,7 +270,7 @@ class SimulatedCluster:
             lambda: self.shape.slow_member_seconds if is_slow and self.may_disrupt else 0.0,
         )
         member_index = node_index // self.shape.nodes_per_member
-        if (disclosure := self.shape.get_disclosure(member_index)) != "members":
+        if (disclosure := self.shape.get_disclosure(member_index)).needs_noise:
             agent.require_noise(disclosure, self.shape.min_member_counts.get(member_index, 1))
         await agent.connector.run()
 

@@ -40,7 +40,7 @@ class Phase(PacketKind):
     ASSIGN = "AssignMembers"
     START_STEP = "StartStep"
     SHARE_MODEL = "SharedValue.*model"
-    FORWARD = "ForwardReply"
+    FORWARD = "ForwardReply|LocalReply"
     BACKWARD = "BackwardReply"
     SHARD_SUM = "SharedValue.*shard sum"
     # The collective: a term goes to its slice's owner, to the other regions' owners, and back to each host.

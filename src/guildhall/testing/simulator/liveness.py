@@ -7,6 +7,7 @@ import numpy as np
 
 from guildhall.accounting.entries import Entries, Reason, Status, decode_entries
 from guildhall.accounting.records import StepRecord
+from guildhall.config import Disclosure
 from guildhall.formats.entries import create_entries
 from guildhall.testing.checks.progress import PROFILE_SKIP_REASONS
 from guildhall.testing.simulator.cluster import ClusterShape, SimulatedCluster
@@ -68,7 +69,7 @@ def _list_unsatisfiable_members(shape: ClusterShape) -> set[int]:
     entries["status"], entries["reason"] = Status.SKIPPED, Reason.SMALL_GROUP
     # The protected members are last, and count toward the demands of the others.
     for row in reversed(range(shape.member_count)):
-        if shape.get_disclosure(row) == "members" or _can_meet_demand(shape, entries, row):
+        if shape.get_disclosure(row) == Disclosure.MEMBERS or _can_meet_demand(shape, entries, row):
             entries["status"][row], entries["reason"][row] = Status.APPLIED, Reason.NONE
     return set(np.flatnonzero(entries["status"] == Status.SKIPPED).tolist())
 
@@ -92,7 +93,11 @@ def _can_meet_demand(shape: ClusterShape, entries: Entries, row: int) -> bool:
     indexes = entries["member_index"].tolist()
     disclosures = np.array(list(map(shape.get_disclosure, indexes)))
     min_counts = np.array([shape.min_member_counts.get(index, 1) for index in indexes])
-    is_peer = disclosures == "protected" if disclosures[row] == "protected" else disclosures != "members"
+    is_peer = (
+        disclosures == Disclosure.PROTECTED
+        if disclosures[row] == Disclosure.PROTECTED
+        else disclosures != Disclosure.MEMBERS
+    )
     applied_count = np.count_nonzero(is_peer & (entries["status"] == Status.APPLIED))
     is_candidate = (disclosures == disclosures[row]) & (entries["reason"] == Reason.SMALL_GROUP)
     return any(

@@ -11,10 +11,9 @@ from guildhall.agent.main import run_agent
 from guildhall.config import AgentConfig, load_config
 from guildhall.formats.wire.agent_messages import (
     BackwardReply,
-    ForwardReply,
-    ForwardRequest,
+    FirstRequest,
+    LocalReply,
     ShareReply,
-    ShareRequest,
 )
 from guildhall.formats.wire.step_messages import Message
 from guildhall.testing.faults.hooks import Breakpoint, HookState, install_clock_hook, register_process
@@ -40,7 +39,7 @@ class ReplyFaults:
     def intercept_reply(
         self, request: Message, reply: Message, send_message: Callable[[Message], None]
     ) -> None:
-        self._counters.visit_count += isinstance(request, (ForwardRequest, ShareRequest))
+        self._counters.visit_count += isinstance(request, FirstRequest)
         now = read_clock()
         delay_seconds = self._schedule.get_delay(now)
         if delay_seconds == ABSENT:
@@ -52,11 +51,11 @@ class ReplyFaults:
             self._send_reply(reply, send_message)
 
     def _send_reply(self, reply: Message, send_message: Callable[[Message], None]) -> None:
-        if isinstance(reply, (ForwardReply, BackwardReply)) and reply.encoder_gradient is not None:
+        if isinstance(reply, LocalReply | BackwardReply):
             self._state.stop_if_armed(Breakpoint.BEFORE_BACKWARD_REPLY)
             if self._cohort.invalid_reply_fraction:
-                reply = self._corrupt_reply(reply, reply.encoder_gradient)
-        elif isinstance(reply, ShareReply) and reply.sealed_seed:
+                reply = self._corrupt_reply(reply)
+        elif isinstance(reply, ShareReply):
             self._state.stop_if_armed(Breakpoint.BEFORE_BACKWARD_REPLY)
             if self._cohort.invalid_reply_fraction:
                 reply = self._corrupt_share(reply)
@@ -75,14 +74,14 @@ class ReplyFaults:
         )
         return generator.choice(replies)
 
-    def _corrupt_reply(self, reply: ForwardReply | BackwardReply, encoder_gradient: memoryview) -> Message:
+    def _corrupt_reply(self, reply: LocalReply | BackwardReply) -> Message:
         """With probability invalid_reply_fraction, make the gradient non-finite or one element short."""
         generator = self._workload.create_generator("invalid", self._node_id, reply.visit.identity.step)
         if generator.random() >= self._cohort.invalid_reply_fraction:
             return reply
         first_elements = np.array(generator.choice([[np.nan], [np.inf], []]), np.float32)
-        gradient = np.concatenate([first_elements, np.frombuffer(encoder_gradient, np.float32)[1:]])
-        return replace(reply, encoder_gradient=gradient.data)
+        gradient = np.concatenate([first_elements, np.frombuffer(reply.gradient, np.float32)[1:]])
+        return replace(reply, gradient=gradient.data)
 
 
 def run_workload_agent(config_path: Path) -> None:

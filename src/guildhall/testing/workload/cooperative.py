@@ -15,7 +15,7 @@ from guildhall.accounting.profiles import (
     Rule,
 )
 from guildhall.cluster.spec import ClusterSpec, MemberSpec, SkillSpec, SyntheticProbe, SyntheticValidation
-from guildhall.config import SyntheticSource
+from guildhall.config import Disclosure, SyntheticSource
 from guildhall.data.synthetic import SYNTHETIC_TASKS
 from guildhall.testing.workload.spec import Cohort, RuleMix, RuleType, Workload
 
@@ -66,7 +66,7 @@ def create_members(workload: Workload) -> tuple[MemberSpec, ...]:
         MemberSpec(
             member_id=member_id,
             region=cohort.region,
-            disclosure="protected" if cohort.is_protected else None,
+            disclosure=Disclosure.PROTECTED if cohort.is_protected else None,
             nodes=_draw_nodes(workload, cohort, generator),
             rules=create_own_rules(workload, member_id, cohort)
             or draw_rules(workload.rules, rule_counts.get(member_id, 0), generator),
