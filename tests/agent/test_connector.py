@@ -1,8 +1,11 @@
 import asyncio
 
+import pytest
+
 from guildhall.agent import connector
 from guildhall.config import Endpoint
 from guildhall.errors import UnavailableError
+from guildhall.testing.simulator.loop import Scheduler, VirtualLoop
 from tests.support.coroutines import run_async
 from tests.support.waiting import wait_until_async
 
@@ -64,3 +67,22 @@ async def test_agent_leaves_workers_that_do_not_know_its_route(monkeypatch):
     task = asyncio.create_task(agent.run())
     await wait_until_async(lambda: connected_workers == {SECOND}, timeout_seconds=30)
     task.cancel()
+
+
+@pytest.mark.parametrize(("outage_seconds", "max_delay_seconds"), [(1, 0.26), (10, 1.26), (600, 4.01)])
+def test_delay_after_an_outage_is_a_fraction_of_it(outage_seconds, max_delay_seconds):
+    scheduler, connect_times = Scheduler(seed=0), []
+
+    async def serve_worker(_):
+        if scheduler.now < outage_seconds:
+            raise UnavailableError("the worker is down")
+        connect_times.append(scheduler.now)
+        await asyncio.Future()
+
+    process = VirtualLoop("agents", scheduler)
+    for _ in range(20):
+        process.start_main(connector.Connector([SEED], serve_worker).run)
+    scheduler.advance_time(outage_seconds + max_delay_seconds)
+    process.kill_process()
+
+    assert len(connect_times) == 20

@@ -11,6 +11,8 @@ from guildhall.errors import GuildhallError
 
 MIN_RETRY_SECONDS = 0.25
 MAX_RETRY_SECONDS = 4.0
+# Between those, the delay is this fraction of the outage so far, which it therefore prolongs by at most that.
+RETRY_FRACTION = 0.125
 # Visits that a worker started before it left the route have this long to finish.
 DRAIN_SECONDS = 10.0
 # While no connected worker knows the route, another worker is asked this often.
@@ -32,7 +34,8 @@ class Connector:
         # The latest route from each connected worker. One that was paused or cut off sends an outdated one.
         self._routes_by_sender: dict[Endpoint, Sequence[Endpoint]] = {}
         self._drain_timer: asyncio.TimerHandle | None = None
-        self._retry_seconds = MIN_RETRY_SECONDS
+        # The first failure since a worker last sent a route.
+        self._failure_time: float | None = None
         self._has_changed = asyncio.Event()
         self._last_error = ""
         # At most one worker, which is dialed only to obtain the route.
@@ -54,7 +57,7 @@ class Connector:
 
     def set_route(self, sender: Endpoint, route: Sequence[Endpoint]) -> None:
         self._routes_by_sender[sender] = route
-        self._retry_seconds = MIN_RETRY_SECONDS
+        self._failure_time = None
         self._merge_routes()
 
     def _merge_routes(self) -> None:
@@ -101,10 +104,12 @@ class Connector:
         finally:
             if self._routes_by_sender.pop(endpoint, None):
                 self._merge_routes()
+        now = asyncio.get_running_loop().time()
+        if self._failure_time is None:
+            self._failure_time = now
+        delay_seconds = max(MIN_RETRY_SECONDS, RETRY_FRACTION * (now - self._failure_time))
         # Jitter spreads the handshakes of thousands of agents that lost their connections together.
-        delay_seconds = self._retry_seconds * random.uniform(0.5, 1)
-        self._retry_seconds = min(2 * self._retry_seconds, MAX_RETRY_SECONDS)
-        await asyncio.sleep(delay_seconds)
+        await asyncio.sleep(min(delay_seconds, MAX_RETRY_SECONDS) * random.uniform(0.5, 1))
 
     def _remove_task(self, endpoint: Endpoint, _: asyncio.Task[None]) -> None:
         del self._tasks[endpoint]

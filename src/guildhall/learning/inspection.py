@@ -13,8 +13,7 @@ from guildhall.accounting.standings import RECENCY_SCALE, REPEAT_COLUMNS, LabelC
 from guildhall.data.batch import IntArray
 from guildhall.learning.class_statistics import ClassStatistics, get_class_indexes
 from guildhall.learning.duplicates import NOVELTY_WINDOW_STEPS, DuplicateIndex, Matches
-from guildhall.learning.label_evidence import LabelTester
-from guildhall.learning.label_products import compute_limit_ratios
+from guildhall.learning.label_evidence import LabelTester, compute_limit_ratios
 from guildhall.learning.passes import PassTracker, Recurrences
 from guildhall.learning.random_words import RandomWordDetector
 from guildhall.learning.sampling import Floats

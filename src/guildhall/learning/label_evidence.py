@@ -5,13 +5,16 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
+from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries, Status
+from guildhall.accounting.noise_floor import count_floor_samples
 from guildhall.accounting.standings import LABEL_COLUMNS, MAX_LABEL_SAMPLES, UNIT, LabelControls
 from guildhall.data.batch import IntArray
 from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
-from guildhall.learning.label_products import CONTROL_SAMPLE_COUNT
 from guildhall.learning.sampling import Floats
+from guildhall.learning.update import compute_max_norm, compute_noisy_max_norm
 
+CONTROL_SAMPLE_COUNT = 8
 # The controls' means and variances cover this many of the latest pairs, and are unused below the minimum.
 CONTROL_PAIR_COUNT = 24
 MIN_CONTROL_PAIR_COUNT = 8
@@ -108,3 +111,14 @@ class LabelTester:
         if (missing_count := int(indexes.max(initial=0)) + 1 - len(self._members)) > 0:
             self._members = np.concatenate([self._members, np.zeros(missing_count, _MEMBER_DTYPE)])
         return self._members[indexes]
+
+
+def compute_limit_ratios(entries: Entries, control: ControlState, learning_rate: float) -> Floats:
+    """Return each entry's norm limit, relative to that of an update without noise."""
+    sample_counts, rows = np.unique(count_used_samples(entries).clip(1), return_inverse=True)
+    ratios = [
+        compute_noisy_max_norm(learning_rate, 1, 1, count, count_floor_samples(control.manifest.model, count))
+        / compute_max_norm(control.policy, 1, 1, count)
+        for count in sample_counts.tolist()
+    ]
+    return np.where(entries["has_noise"], np.minimum(1, ratios)[rows], 1)

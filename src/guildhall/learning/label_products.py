@@ -11,25 +11,23 @@ from typing import NamedTuple
 
 import numpy as np
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Entries
+from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.noise_floor import compute_deviation, compute_weight, count_floor_samples
+from guildhall.accounting.noise_floor import compute_deviation, compute_weight
 from guildhall.accounting.standings import UNIT, LabelControls
 from guildhall.data.batch import Batch, count_labels
 from guildhall.data.hashing import derive_seed
 from guildhall.data.synthetic import create_validation_set
 from guildhall.errors import InvalidInputError
-from guildhall.formats.entries import count_used_samples
 from guildhall.formats.weights import Vector, split_weights
 from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.label_evidence import CONTROL_SAMPLE_COUNT
 from guildhall.learning.sampling import Floats
 from guildhall.learning.traversal import run_visit
-from guildhall.learning.update import UpdateBuilder, compute_max_norm, compute_noisy_max_norm, compute_scale
+from guildhall.learning.update import UpdateBuilder, compute_max_norm, compute_scale
 from guildhall.learning.vectors import compute_dot_product, compute_norm
 from guildhall.models.flat import FlatModel
 
-CONTROL_SAMPLE_COUNT = 8
 # A control visit chooses among this many rows, so that its time does not grow with the pool.
 CANDIDATE_COUNT = 1024
 # A new epoch may have a new model or a leader without controls, so its first steps run more pairs.
@@ -138,14 +136,3 @@ def _compute_gradient(model: FlatModel, weights: Vector, batch: Batch, seed: int
     if needs_visit_pass(model):
         return run_visit(model, weights, batch, seed)
     return len(batch) * LossEvaluator(model, batch).compute_gradient(weights)[1]
-
-
-def compute_limit_ratios(entries: Entries, control: ControlState, learning_rate: float) -> Floats:
-    """Return each entry's norm limit, relative to that of an update without noise."""
-    sample_counts, rows = np.unique(count_used_samples(entries).clip(1), return_inverse=True)
-    ratios = [
-        compute_noisy_max_norm(learning_rate, 1, 1, count, count_floor_samples(control.manifest.model, count))
-        / compute_max_norm(control.policy, 1, 1, count)
-        for count in sample_counts.tolist()
-    ]
-    return np.where(entries["has_noise"], np.minimum(1, ratios)[rows], 1)

@@ -100,6 +100,7 @@ class Orchestrator:
                     await self._components.writer.load_snapshot(head)
 
     async def _lead_epoch(self, epoch: int, head: Head) -> None:
+        had_workers = bool(self._pool.connected_names)
         try:
             async with asyncio.TaskGroup() as group:
                 heartbeats = group.create_task(self._send_heartbeats(epoch))
@@ -111,7 +112,9 @@ class Orchestrator:
         except* (FencedError, ExpiredError):
             logger.warning("epoch=%d was superseded", epoch)
         except* IsolatedError:
-            self._election.record_yield(epoch)
+            # Workers that are still starting are no evidence that a standby is better connected.
+            if had_workers or self._pool.connected_names:
+                self._election.record_yield(epoch)
         finally:
             self._runner = None
             STOPPED_MEMBERS.set(0)
