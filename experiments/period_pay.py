@@ -92,8 +92,8 @@ def run_training(
 
 def limit_periods(periods: Integers, policy: TrainingPolicy, quotas: Integers, step: int) -> Integers:
     """Return the periods that a cluster has reached in step, if its members need periods from step 0 on."""
-    # Under a max_period_share that is a power of two, a period doubles only in a step that it divides.
-    max_periods = compute_max_periods(policy, quotas, step)
+    # A period doubles only in a step that it divides.
+    max_periods = compute_max_periods(policy, quotas).clip(max=max(1, step))
     return np.asarray(np.minimum(periods, 1 << np.log2(max_periods).astype(np.int64)), np.int64)
 
 

@@ -92,6 +92,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Worker failures](worker-failures.md) | Results that outlive their scorer, forks beside a thread, and descriptor reserves |
 | [Near-ties](near-ties.md) | Why the float64 replay rejected correct gradients of a max-pool, and how it decides them |
 | [Collective](collective.md) | The sum between hosts, and why the slowest host limits the rate |
+| [Catching up](catch-up.md) | A replayed backlog of missed samples, and its bounds |
 | [Periods](periods.md) | Fresh, larger visits for distant members, one estimate, and the profile on 32 hosts |
 | [Step deadline](step-deadline.md) | Closing steps early while stragglers are frequent, and what still waits |
 | [Late members](late-members.md) | Why constant lags underpaid distant members, and alternating halves |

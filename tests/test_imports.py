@@ -17,7 +17,7 @@ LAYERS = (
     ("accounting", "schemas.problems"),
     ("config", "proofs"),
     ("data", "formats.wire", "system.metrics"),
-    ("models", "schemas", "transport"),
+    ("models", "scheduling", "schemas", "transport"),
     ("backends",),
     ("codecs",),
     ("client", "learning"),

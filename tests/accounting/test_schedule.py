@@ -89,8 +89,5 @@ def test_without_periods_each_step_has_the_quotas_themselves():
     assert all((compute_step_quotas(quotas, np.ones(5, int), step) == quotas).all() for step in range(50))
 
 
-@pytest.mark.parametrize(
-    ("step", "expected_periods"), [(0, [1, 1, 1]), (31, [1, 1, 1]), (64, [4, 4, 1]), (10**6, [128, 26, 1])]
-)
-def test_period_is_bounded_by_the_steps_so_far_and_by_the_size_of_its_visit(step, expected_periods):
-    assert compute_max_periods(TrainingPolicy(), np.array([2, 10, 4084]), step).tolist() == expected_periods
+def test_period_is_bounded_by_the_size_of_its_visit():
+    assert compute_max_periods(TrainingPolicy(), np.array([2, 10, 4084])).tolist() == [128, 26, 1]

@@ -334,7 +334,7 @@ def test_stall_timeout_follows_the_steps_and_doubles_only_until_one_completes(st
 
 @pytest.mark.parametrize(("is_skipped", "has_period"), [(False, True), (True, False)])
 def test_shorter_steps_give_no_period_to_a_member_without_a_custodian(monkeypatch, is_skipped, has_period):
-    monkeypatch.setattr("guildhall.orchestrator.plans.compute_max_periods", lambda *_: 2)
+    monkeypatch.setattr("guildhall.scheduling.planning.compute_max_periods", lambda _, quotas: 0 * quotas + 2)
     driver = Driver()
     for step in range(32):
         has_custodian = not 8 <= step < 24

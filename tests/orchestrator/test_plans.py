@@ -2,21 +2,22 @@
 
 import itertools
 import random
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from guildhall.accounting import events
+from guildhall.accounting.entries import create_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain
 from guildhall.formats.weights import Checkpoint
 from guildhall.formats.wire.step_messages import SessionKey, WorkerStatus
-from guildhall.orchestrator.durations import ROUND_TRIP_COUNT, Visits
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.plans import Planner
+from guildhall.orchestrator.step import PlannerState
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.protection.shares import describe_row_shortage
+from guildhall.scheduling.durations import ROUND_TRIP_COUNT, Visits
 from guildhall.transport.routes import Router
 from tests.support.worker import NODE_IDS, create_control
 
@@ -60,9 +61,14 @@ def apply_changes(membership, *changes):
     return membership.get_pause_reason(NOW)
 
 
-def build_plans(membership, steps):
+def build_plans(membership, steps, backlog=0):
+    """backlog is that of the first member."""
+    entries = create_entries(1)
+    entries["backlog"] = backlog
     planner = Planner(membership, b"", random.Random(0))
-    state = SimpleNamespace(checkpoint=Checkpoint(np.ones(4, np.float32), np.zeros(0, np.int64)))
+    state = PlannerState(
+        Checkpoint(np.ones(4, np.float32), np.zeros(0, np.int64)), membership.control, {}, entries=entries
+    )
     return [planner.build_plan(step, step, (step, state), NOW) for step in steps]
 
 

@@ -11,8 +11,8 @@ from guildhall.accounting.entries import Reason, create_entries
 from guildhall.accounting.profiles import MaxSkillGain
 from guildhall.formats.weights import Checkpoint
 from guildhall.formats.wire.step_messages import ShardUpdate
-from guildhall.orchestrator.durations import DurationEstimate, Visits
 from guildhall.orchestrator.step import PendingStep, PlannerState
+from guildhall.scheduling.durations import DurationEstimate, Visits
 from guildhall.worker.timers import TimerSettings
 from tests.orchestrator.test_plans import NOW, apply_changes, build_plans, create_membership
 

@@ -22,7 +22,7 @@ def test_batch_that_no_nearby_member_can_fill_may_be_too_small_but_not_too_large
     schedule.skip_step(genesis)
     entries = create_entries(3)
     entries["member_index"] = range(3)
-    entries["reason"] = Reason.ABSENT
+    entries["reason"] = Reason.NODE_ERROR
     entries["period_exponent"] = period_exponents
     schedule.check_step(replace(genesis, step=4, events=()), entries)
 

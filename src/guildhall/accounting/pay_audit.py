@@ -6,16 +6,20 @@ import numpy as np
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
-from guildhall.accounting.entries import Entries, Reason
+from guildhall.accounting.entries import Entries, create_entries
 from guildhall.accounting.events import PayRulesAdopted
 from guildhall.accounting.legacy_discounts import LegacyDiscounts
 from guildhall.accounting.months import Month, get_month_of_step
 from guildhall.accounting.quotas import QUOTA_CHANGES, allocate_batch
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
 from guildhall.accounting.schedule import (
+    WITHHOLDING_REASONS,
+    advance_backlogs,
+    compute_max_catch_up,
     compute_max_periods,
     compute_step_quotas,
     find_illegal_period_changes,
+    list_backlogs,
 )
 from guildhall.accounting.settlement import Settlement
 from guildhall.accounting.standings import FIRST_RECORD_FORMAT, advance_standings
@@ -38,6 +42,7 @@ class PayAuditor:
         self._step_count = 0
         # Those of the previous step, by member index.
         self._periods = np.ones(0, np.int64)
+        self._previous_entries = create_entries(0)
         # Both by the first step that pinned the adoption.
         self._rules = {GENESIS_STEP: genesis.pay_rules}
         self._first_months: dict[int, str] = {}
@@ -56,11 +61,12 @@ class PayAuditor:
             if isinstance(change, PayRulesAdopted):
                 self._rules[record.step] = control.pay_rules
                 self._first_months[record.step] = change.first_month
-        self._verify_periods(record.step, entries, control)
+        self._verify_periods(record, entries, control)
         if control.pay_rules:
             self._verify_quotas(record, entries)
         else:
             self._step_count_without_rules += 1
+        self._previous_entries = entries
         terms, version = (control.pay_rules, self._allocation), record.format_version
         if version < FIRST_RECORD_FORMAT:
             expected_columns = self._legacy_discounts.replay_step(*terms, entries, version)
@@ -122,18 +128,20 @@ class PayAuditor:
                 f"settlement_rule={settlement.settlement_rule}; expected {expected}"
             )
 
-    def _verify_periods(self, step: int, entries: Entries, control: ControlState) -> None:
-        indexes = entries["member_index"]
+    def _verify_periods(self, record: StepRecord, entries: Entries, control: ControlState) -> None:
+        step, indexes = record.step, entries["member_index"]
         periods = get_periods(entries)
         added_count = len(control.members) - len(self._periods)
         previous_periods = np.pad(self._periods, (0, added_count), constant_values=1)[indexes]
         self._periods = np.ones(len(control.members), np.int64)
         self._periods[indexes] = periods
         # A model change ends every period. No other step withholds every member.
-        if np.isin(entries["reason"], (Reason.MODEL_CHANGE, Reason.UNCONFIRMED, Reason.UNREVIEWED)).all():
+        if np.isin(entries["reason"], WITHHOLDING_REASONS).all():
             return
         quotas = np.fromiter(self._allocation.quotas.values(), np.int64)
-        max_periods = compute_max_periods(control.policy, quotas, step)
+        max_periods = compute_max_periods(control.policy, quotas)
+        if record.format_version < 5:
+            max_periods = max_periods.clip(max=max(1, int(control.policy.max_period_share * step)))
         is_too_long = (periods > max_periods) & (step % periods == 0)
         for row in [
             *find_illegal_period_changes(previous_periods, periods, step),
@@ -155,9 +163,17 @@ class PayAuditor:
         if record.has_rotated_quotas:
             base_quotas = self._allocation.rotate_quotas(record.step)
         step_quotas = compute_step_quotas(base_quotas, get_periods(entries), record.step)
-        for row in np.flatnonzero(entries["sample_count"] > step_quotas):
+        backlogs = list_backlogs(self._previous_entries, len(self._control.members))[entries["member_index"]]
+        max_counts = step_quotas + np.minimum(backlogs, compute_max_catch_up(step_quotas))
+        for row in np.flatnonzero(entries["sample_count"] > max_counts):
             member_id = list(quotas)[row]
             raise IntegrityError(
                 f"step={record.step}: entry of {member_id=} has sample_count={entries['sample_count'][row]} "
-                f"with quota={step_quotas[row]}"
+                f"with quota={step_quotas[row]} and backlog={backlogs[row]}"
+            )
+        expected = advance_backlogs(backlogs, step_quotas, entries) * (record.format_version >= 5)
+        for row in np.flatnonzero(entries["backlog"] != expected):
+            raise IntegrityError(
+                f"step={record.step}: entry of member_id={list(quotas)[row]!r} has "
+                f"backlog={entries['backlog'][row]}; expected {expected[row]}"
             )

@@ -9,8 +9,12 @@ The first case that holds decides a member's entry:
 | It has no data                                       | no_data                 |                      |
 | It is distant, and step is no multiple of its period | not_due                 | came in its due step |
 | Its profile is too expensive for every due step      | profile_cost            | are forfeited        |
-| Its visits overrun, from slow computation or jitter  | slow_nodes              | are forfeited        |
+| Its visits overrun, from slow computation or jitter  | slow_nodes              | join its backlog     |
+| It is visited, but no node answers in time           | MISSED_REASONS          | join its backlog     |
 | Otherwise it is visited                              |                         | are its step quota   |
+
+A visit also supplies a part of the member's backlog, in addition to the batch. So no member ever supplies
+more samples than it would have without a miss. See journal/catch-up.md.
 
 The leader chooses the periods from measured durations, and the entries record them. Everything else follows
 from the control state, so the audit reproduces it. Arrays have one element per enrolled member.
@@ -22,10 +26,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState, Member
-from guildhall.accounting.entries import Reason
+from guildhall.accounting.entries import Entries, Reason
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, Rule, SkillRule
 from guildhall.data.hashing import hash_counter
+from guildhall.formats.entries import get_periods
 
 Integers = NDArray[np.int64]
 
@@ -35,6 +40,13 @@ MIN_RULE_SAMPLE_COUNT = 64
 MAX_STEP_QUOTA = 65535
 # StepRecord.is_aligned moves a visit only within a block of this many steps.
 MAX_ALIGNMENT_STEP_COUNT = 256
+MISSED_REASONS = (Reason.ABSENT, Reason.LATE, Reason.UNRESPONSIVE, Reason.SLOW_NODES, Reason.NO_CUSTODIAN)
+# These clear a backlog.
+WITHHOLDING_REASONS = (Reason.UNREVIEWED, Reason.UNCONFIRMED, Reason.MODEL_CHANGE)
+# A backlog grows to the samples of at most this many steps, or of one visit if the period is longer.
+MAX_BACKLOG_STEP_COUNT = 64
+# A visit exceeds its step quota by at most the inverse of this, rounded up.
+CATCH_UP_DIVISOR = 4
 _DENY_ALL = DenyAll()
 
 
@@ -92,16 +104,10 @@ def count_probe_samples(control: ControlState, rules: Iterable[Rule]) -> int:
     )
 
 
-def compute_max_periods(policy: TrainingPolicy, quotas: Integers, step: int) -> Integers:
-    """Return the bound on a period that starts in step. Beyond it, a member would earn less than its share.
-
-    A large visit scores less per sample, because the loss is curved. And a few of the first steps hold most
-    of their credit, so it would be chance whether a member is due in them.
-    """
-    share = policy.max_period_share
-    added_counts = np.minimum(int(share * quotas.sum()), MAX_STEP_QUOTA - quotas)
-    max_periods = 1 + added_counts // np.maximum(quotas, 1)
-    return np.asarray(max_periods.clip(1, max(1, min(policy.max_period, int(share * step)))), np.int64)
+def compute_max_periods(policy: TrainingPolicy, quotas: Integers) -> Integers:
+    """Return the bounds on the periods. A large visit scores less per sample, because the loss is curved."""
+    added_counts = np.minimum(int(policy.max_period_share * quotas.sum()), MAX_STEP_QUOTA - quotas)
+    return np.asarray((1 + added_counts // np.maximum(quotas, 1)).clip(1, policy.max_period), np.int64)
 
 
 def compute_step_quotas(quotas: Integers, periods: Integers, step: int) -> Integers:
@@ -121,6 +127,27 @@ def compute_step_quotas(quotas: Integers, periods: Integers, step: int) -> Integ
         boundaries = (np.cumsum(shares) * remainder + offset) // share_total
         step_quotas[is_nearby] = np.minimum(1 + np.diff(boundaries, prepend=0), MAX_STEP_QUOTA)
     return np.asarray(step_quotas, np.int64)
+
+
+def compute_max_catch_up(step_quotas: Integers) -> Integers:
+    return -(-step_quotas // CATCH_UP_DIVISOR)
+
+
+def list_backlogs(entries: Entries, member_count: int) -> Integers:
+    """Return the backlogs after the step of entries, by member index."""
+    backlogs = np.zeros(member_count, np.int64)
+    backlogs[entries["member_index"]] = entries["backlog"]
+    return backlogs
+
+
+def advance_backlogs(backlogs: Integers, step_quotas: Integers, entries: Entries) -> Integers:
+    """Return the backlogs after the step of entries. A vetoed visit has supplied its samples too."""
+    limits = (step_quotas * (MAX_BACKLOG_STEP_COUNT // get_periods(entries)).clip(1)).clip(max=MAX_STEP_QUOTA)
+    is_missed = np.isin(entries["reason"], MISSED_REASONS) & (entries["sample_count"] == 0)
+    added_counts = (limits - backlogs).clip(0, step_quotas) * is_missed
+    supplied_counts = (entries["sample_count"] - step_quotas).clip(0)
+    is_kept = ~np.isin(entries["reason"], WITHHOLDING_REASONS)
+    return np.asarray((backlogs + added_counts - supplied_counts) * is_kept, np.int64)
 
 
 def find_illegal_period_changes(previous_periods: Integers, periods: Integers, step: int) -> Integers:

@@ -5,32 +5,23 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.schedule import (
-    MAX_STEP_QUOTA,
-    compute_max_periods,
-    compute_step_quotas,
-    find_reason_without_visit,
-)
+from guildhall.accounting.schedule import MAX_STEP_QUOTA, Integers
 from guildhall.accounting.validation_draw import create_draw
 from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
 from guildhall.learning.update import get_learning_rate
-from guildhall.orchestrator.durations import Integers
 from guildhall.orchestrator.membership import Membership
-from guildhall.orchestrator.periods import choose_periods
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PlannerState
 from guildhall.orchestrator.visit_limits import VisitLimits
-from guildhall.protection.planning import Flags, plan_noise
+from guildhall.protection.planning import plan_noise
+from guildhall.scheduling.planning import plan_step
 
 # A local visit saves a round trip but moves more bytes. It is used from this round trip on, if that is also
 # this fraction of a step.
 MIN_LOCAL_SECONDS = 0.025
 MIN_LOCAL_STEP_FRACTION = 0.2
-# Stands in for the step's duration until one is measured. It only scales the periods that are kept.
-UNKNOWN_STEP_SECONDS = 1.0
 
 
 class Planner:
@@ -44,6 +35,8 @@ class Planner:
         self._period_exponents = period_exponents
         self._draw_generator = draw_generator
         self._limits: VisitLimits | None = None
+        # By step in flight: the most that it can take from each member's backlog.
+        self._backlog_claims: dict[int, Integers] = {}
 
     def build_plan(
         self, step: int, committed_version: int, reduced: tuple[int, PlannerState], now: float
@@ -56,25 +49,22 @@ class Planner:
         estimate.add_members(len(control.members))
         reduced_version, reduced_state = reduced
 
-        base_quotas = np.fromiter(allocation.quotas.values(), np.int64)
-        periods = np.ones(len(control.members), np.int64)
-        quotas, rotated_quotas, discounts = np.zeros((3, len(control.members)), np.int64)
+        member_count = len(control.members)
+        discounts = np.zeros(member_count, np.int64)
         inputs = control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
         discounts[indexes] = compute_discounts(*inputs)
-        limits = self._get_limits()
-        periods[indexes] = self._choose_periods(step, base_quotas, limits.max_quotas[indexes])
-        self._period_exponents = np.log2(periods).astype(np.uint8).tobytes()
-        quotas[indexes] = compute_step_quotas(base_quotas, periods[indexes], step)
-        rotated_quotas[indexes] = compute_step_quotas(allocation.rotate_quotas(step), periods[indexes], step)
-        # The periods fit the quotas without rotation into the batch and into the nodes' limits.
-        has_rotated_quotas = bool(
-            allocation.tied_groups
-            and rotated_quotas.sum() == quotas.sum()
-            and (rotated_quotas <= limits.max_quotas).all()
+        limits, can_contribute = self._get_limits(), self._membership.can_contribute
+        exponents = np.frombuffer(self._period_exponents.ljust(member_count, b"\0"), np.uint8)
+        claims = {key: value for key, value in self._backlog_claims.items() if key >= reduced_version}
+        backlogs = reduced_state.get_backlogs(member_count) * can_contribute
+        for counts in claims.values():
+            backlogs[: len(counts)] -= counts
+        periods, quotas, catch_up_counts, reasons, has_rotated_quotas = plan_step(
+            step, control, allocation, 1 << exponents.astype(np.int64), backlogs, limits.sizes, estimate, now
         )
-        if has_rotated_quotas:
-            quotas = rotated_quotas
-        reasons = _list_reasons(control, step, periods, estimate.find_slow_members(now))
+        self._period_exponents = np.log2(periods).astype(np.uint8).tobytes()
+        # A step clears the backlog of a member that it withholds or lacks.
+        self._backlog_claims = claims | {step: np.where(can_contribute, catch_up_counts, MAX_STEP_QUOTA)}
         reasons = self._membership.pool.loss_bisection.override_reasons(step, reasons)
         is_visited = np.frombuffer(reasons, np.uint8) == Reason.NONE
         estimate.record_plan(is_visited, now)
@@ -93,7 +83,7 @@ class Planner:
             committed_version=committed_version,
             learning_rate=get_learning_rate(control.policy, step),
             validation_draw=create_draw(control, self._draw_generator, estimate.step_seconds),
-            batch_size=int(base_quotas.sum()),
+            batch_size=sum(allocation.quotas.values()),
             typical_visit_seconds=estimate.typical_visit_seconds,
             reasons=reasons,
             quotas=tuple(quotas.tolist()),
@@ -111,39 +101,13 @@ class Planner:
             scores_first=step < self._membership.pool.scores_first_end_step,
             has_rotated_quotas=has_rotated_quotas,
             norm_discounts=norm_discounts,
+            catch_up_counts={index: count for index, count in enumerate(catch_up_counts.tolist()) if count},
         )
 
     def _get_limits(self) -> VisitLimits:
         if self._limits is None or self._limits.nodes is not self._membership.nodes:
             self._limits = VisitLimits(self._membership)
         return self._limits
-
-    def _choose_periods(self, step: int, quotas: Integers, max_quotas: Integers) -> Integers:
-        """No member gets a period that would make a visit larger than max_quotas."""
-        control = self._membership.control
-        indexes = self._membership.allocation.member_indexes
-        exponents = np.frombuffer(self._period_exponents.ljust(len(control.members), b"\0"), np.uint8)
-        all_periods = np.left_shift(1, exponents, dtype=np.int64)
-        previous_periods = all_periods[indexes]
-        round_trips = self._estimate.estimate_distances(all_periods)[indexes]
-        step_seconds = self._estimate.step_seconds or UNKNOWN_STEP_SECONDS
-        max_periods = compute_max_periods(control.policy, quotas, step)
-        if (max_quotas < MAX_STEP_QUOTA).any():
-            max_periods = max_periods.clip(max=(max_quotas // quotas.clip(1)).clip(1))
-            # Every period can change in step 0, so these are the periods that the members would reach.
-            targets = choose_periods(0, quotas, previous_periods, round_trips, step_seconds, max_periods)
-            # No distant member is due in step 1. Rounding can add one sample in another step.
-            if (compute_step_quotas(quotas, targets, 1) >= max_quotas).any():
-                max_periods[:] = 1
-        return choose_periods(step, quotas, previous_periods, round_trips, step_seconds, max_periods)
-
-
-def _list_reasons(control: ControlState, step: int, periods: Integers, is_slow: Flags) -> bytes:
-    members = zip(control.members.values(), periods.tolist(), is_slow.tolist(), strict=True)
-    return bytes(
-        find_reason_without_visit(control, member, step, period, has_slow_nodes)
-        for member, period, has_slow_nodes in members
-    )
 
 
 def build_assignments(membership: Membership, step: int, parent: PlannerState) -> Iterator[Send]:

@@ -9,7 +9,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.events import Event
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepRecord
-from guildhall.accounting.schedule import count_probe_samples
+from guildhall.accounting.schedule import advance_backlogs, count_probe_samples, list_backlogs
 from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
 from guildhall.accounting.validation_draw import HALF_DIFFERENCE_DTYPE
 from guildhall.errors import IntegrityError
@@ -19,7 +19,7 @@ from guildhall.formats.wire.step_messages import HostResult, ShardScores, ShardU
 from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.update import advance_planner_state
 from guildhall.orchestrator.assignment import Shards
-from guildhall.orchestrator.durations import Integers, Visits
+from guildhall.scheduling.durations import Integers, Visits
 
 
 @dataclass(frozen=True)
@@ -35,6 +35,11 @@ class PlannerState:
     period_exponents: bytes = b""
     # The next epoch starts from these, because a member's new worker must find its slow nodes again.
     shards: Shards = field(default_factory=dict)
+    # The entries of that step.
+    entries: Entries = field(default_factory=lambda: create_entries(0))
+
+    def get_backlogs(self, member_count: int) -> Integers:
+        return list_backlogs(self.entries, member_count)
 
 
 @dataclass(frozen=True)
@@ -118,12 +123,18 @@ class PendingStep:
         self.entries = entries.take(order)
         control = self._pin.control
         inspector.write_evidence(self.entries)
+        step_quotas, indexes = np.array(self._plan.quotas, np.int64), self.entries["member_index"]
+        for index, count in self._plan.catch_up_counts.items():
+            step_quotas[index] -= count
+        backlogs = parent.get_backlogs(len(step_quotas))[indexes]
+        self.entries["backlog"] = advance_backlogs(backlogs, step_quotas[indexes], self.entries)
         self.result = PlannerState(
             advance_planner_state(parent.checkpoint, self.entries),
             control,
             advance_skill_totals(parent.skill_totals, control, self.entries),
             self._plan.period_exponents,
             self._shards,
+            self.entries,
         )
         visit_seconds = np.array([seconds for update in updates for seconds in update.visit_seconds])
         round_trips = np.array([seconds for update in updates for seconds in update.round_trip_seconds])

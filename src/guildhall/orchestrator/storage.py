@@ -109,7 +109,7 @@ class LedgerWriter:
             for index, name in enumerate(record.workers)
         }
         planner_state = PlannerState(
-            checkpoint, state.control, state.skill_totals, period_exponents.tobytes(), shards
+            checkpoint, state.control, state.skill_totals, period_exponents.tobytes(), shards, entries
         )
         return Snapshot(head, record.epoch, planner_state, state.progress)
 

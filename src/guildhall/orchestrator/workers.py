@@ -8,10 +8,10 @@ from dataclasses import dataclass
 from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.learning.inspector_cache import InspectorCache
 from guildhall.orchestrator.assignment import LoadModel
-from guildhall.orchestrator.durations import DurationEstimate
 from guildhall.orchestrator.slow_hosts import SlowHostDetector
 from guildhall.orchestrator.undefined_loss import LossBisection
 from guildhall.orchestrator.warm_up import WARM_UP_SECONDS, WarmUpTracker
+from guildhall.scheduling.durations import DurationEstimate
 
 # After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
 BACKOFF_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)

@@ -14,12 +14,13 @@ from guildhall.dataplane.collective import Collective, CountedSum
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.replica import payloads
 from guildhall.ledger.training.leadership import Leadership
-from guildhall.orchestrator import plans, storage
-from guildhall.orchestrator.durations import DurationEstimate
-from guildhall.orchestrator.periods import choose_periods
+from guildhall.orchestrator import storage
 from guildhall.orchestrator.pipeline import Pipeline
 from guildhall.orchestrator.step import PendingStep, PlannerState
 from guildhall.orchestrator.uploads import Uploader
+from guildhall.scheduling import planning
+from guildhall.scheduling.durations import DurationEstimate
+from guildhall.scheduling.periods import choose_periods
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.faults import Fault, Phase
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
@@ -206,22 +207,28 @@ def keep_cursors_of_aborted_steps(monkeypatch):
 
 
 def reset_periods_on_failover(monkeypatch):
-    monkeypatch.setattr(storage, "PlannerState", lambda *arguments: PlannerState(*arguments[:3]))
+    monkeypatch.setattr(
+        storage, "PlannerState", lambda *arguments: PlannerState(*arguments[:3], b"", *arguments[4:])
+    )
 
 
 def change_periods_before_they_end(monkeypatch):
     def choose_in_every_step(step, quotas, previous_periods, *arguments):
         return choose_periods(step, quotas, np.ones_like(previous_periods), *arguments)
 
-    monkeypatch.setattr(plans, "choose_periods", choose_in_every_step)
+    monkeypatch.setattr(planning, "choose_periods", choose_in_every_step)
 
 
 def keep_the_quota_of_one_step_for_a_period(monkeypatch):
-    monkeypatch.setattr(plans, "compute_step_quotas", lambda quotas, *_: quotas)
+    monkeypatch.setattr(planning, "compute_step_quotas", lambda quotas, *_: quotas)
 
 
 def let_the_batch_vary(monkeypatch):
-    monkeypatch.setattr(plans, "compute_step_quotas", lambda quotas, periods, _: quotas * periods)
+    monkeypatch.setattr(planning, "compute_step_quotas", lambda quotas, periods, _: quotas * periods)
+
+
+def reset_backlogs_on_failover(monkeypatch):
+    monkeypatch.setattr(storage, "PlannerState", lambda *arguments: PlannerState(*arguments[:5]))
 
 
 def never_forget_an_overrun(monkeypatch):
@@ -285,6 +292,7 @@ CAMPAIGN_DEFECTS = [
 ]
 DEFECTS = [
     (reset_standings_on_failover, "power_loss", "has discount="),
+    (reset_backlogs_on_failover, "power_loss", "has (backlog|sample_count)="),
     (reset_skill_totals_on_failover, "power_loss", "the status .*MaxTotalSkillGain"),
     (trust_nodes_to_exclude_tasks, "moving_members", "is APPLIED .*ExcludeTask"),
     (ignore_lost_workers, "lost_slice_owner", f"{NO_PROGRESS}|orchestrator-. failed"),

@@ -134,6 +134,8 @@ class StartStep(Message, frozen=True):
     has_rotated_quotas: bool = False
     # By member index, without zeros. See the entries' column norm_discount.
     norm_discounts: dict[int, int] = {}
+    # By member index, without zeros: the part of its quota that is taken from its backlog.
+    catch_up_counts: dict[int, int] = {}
 
 
 class StoreSteps(Message, frozen=True):

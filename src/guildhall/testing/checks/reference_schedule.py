@@ -30,6 +30,7 @@ _WITHHOLDING_REASONS = {Reason.UNREVIEWED, Reason.UNCONFIRMED, Reason.MODEL_CHAN
 # An entry has one of these if and only if the history requires it.
 _SCHEDULED_REASONS = {Reason.DENY_ALL, Reason.NO_DATA, Reason.NOT_DUE, Reason.PROFILE_COST}
 _REASONS_WITHOUT_VISIT = {*_WITHHOLDING_REASONS, *_SCHEDULED_REASONS, Reason.SLOW_NODES}
+_MISSED_REASONS = {Reason.ABSENT, Reason.LATE, Reason.UNRESPONSIVE, Reason.SLOW_NODES, Reason.NO_CUSTODIAN}
 
 
 class ScheduleRule(enum.Enum):
@@ -67,6 +68,7 @@ class _Member:
     sample_limit: int | None = None
     rules: Rules = ()
     period: int = 1
+    backlog: int = 0
     nodes: dict[str, _Node] = field(default_factory=dict)
 
 
@@ -106,20 +108,27 @@ class ReferenceSchedule:
         violations = list(self._check_periods(record, entries))
         periods = self._list_periods()
         min_counts, max_counts = self.compute_quota_bounds(record.step)
-        columns = ["member_index", "reason", "node_index", "sample_start", "sample_count", "lag"]
-        for index, reason, node_index, start, count, lag in entries[columns].tolist():
+        columns = ["member_index", "reason", "node_index", "sample_start", "sample_count", "lag", "backlog"]
+        for member in members:
+            member.backlog *= member.is_enrolled
+        for index, reason, node_index, start, count, lag, backlog in entries[columns].tolist():
             member = members[index]
             found = list(self._check_reason(record.step, index, member, Reason(reason), count))
             if lag:
                 found.append((ScheduleRule.FRESHNESS, f"has {lag=}"))
+            catch_up_count = member.backlog - backlog
+            bounds = (min_counts[index], max_counts[index]) if record.format_version >= 5 else (0, 0)
+            found += _check_backlog(member, Reason(reason), count, backlog, *bounds)
             if count:
                 found += self._check_cursor(member, node_index, start, count)
+                count -= catch_up_count
                 _, node = self._nodes[node_index]
                 # A visit reads a small node at most once for each step of the period.
                 available_count = node.is_usable * node.sample_count * member.period
                 low, high = min(min_counts[index], available_count), min(max_counts[index], available_count)
                 if not low <= count <= high:
-                    found.append((ScheduleRule.QUOTA, f"has sample_count={count}; expected {low} to {high}"))
+                    text = f"has sample_count={count} beside {catch_up_count=}; expected {low} to {high}"
+                    found.append((ScheduleRule.QUOTA, text))
                 elif count < available_count:
                     min_counts[index] = max_counts[index] = count
             violations += [(rule, f"{_describe_entry(record, member)} {text}") for rule, text in found]
@@ -158,7 +167,8 @@ class ReferenceSchedule:
             else:
                 share = self._policy.max_period_share
                 is_small = (period - 1) * self.quotas[index] <= share * self.quotas.sum()
-                is_short = period <= min(self._policy.max_period, max(1, share * record.step))
+                early_limit = max(1, share * record.step) if record.format_version < 5 else period
+                is_short = period <= min(self._policy.max_period, early_limit)
                 is_legal = record.step % period == 0 and is_small and is_short
             if not is_legal:
                 yield (
@@ -318,6 +328,23 @@ def replay_schedule(records: Iterable[StepRecord], preloaded_step_count: int = 0
         # All preloaded steps visit the same nodes, so the last one only supplies their cursors.
         if record.step >= preloaded_step_count:
             yield from violations
+
+
+def _check_backlog(
+    member: _Member, reason: Reason, sample_count: int, backlog: int, min_quota: int, max_quota: int
+) -> Iterator[Violation]:
+    """The member's step quota lies between min_quota and max_quota. backlog becomes the member's."""
+    previous, member.backlog = member.backlog, backlog
+    low = high = 0 if reason in _WITHHOLDING_REASONS else previous
+    if sample_count:
+        low -= math.ceil(max_quota / 4)
+    elif reason in _MISSED_REASONS:
+        low, high = (
+            max(previous, min(previous + quota, quota * max(1, 64 // member.period), 65535))
+            for quota in (min_quota, max_quota)
+        )
+    if not low <= backlog <= high:
+        yield ScheduleRule.QUOTA, f"has {backlog=} after {previous}; expected {max(0, low)} to {high}"
 
 
 def _describe_entry(record: StepRecord, member: _Member) -> str:

@@ -17,6 +17,7 @@ class Occurrence(enum.Enum):
     # Both count a member that was not due in the step.
     FAILOVER_WITHIN_PERIOD = enum.auto()
     QUOTA_CHANGE_WITHIN_PERIOD = enum.auto()
+    CATCH_UP = enum.auto()
     SLOW_NODES = enum.auto()
     PROFILE_COST = enum.auto()
     # Within an epoch, a member with a nonzero skill total changed its worker.

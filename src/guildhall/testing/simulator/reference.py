@@ -93,6 +93,7 @@ class _Member:
     # Both as in the previous step.
     worker_name: str = ""
     period: int = 1
+    backlog: int = 0
 
     @property
     def rules(self) -> Rules:
@@ -281,6 +282,7 @@ class StepReplay:
             Occurrence.VISIT_WITH_PERIOD_ABOVE_TWO: period > 2 and entry["sample_count"],
             Occurrence.PERIOD_INCREASE: period > member.period,
             Occurrence.PERIOD_DECREASE: period < member.period,
+            Occurrence.CATCH_UP: entry["sample_count"] and entry["backlog"] < member.backlog,
             Occurrence.SLOW_NODES: entry["reason"] == Reason.SLOW_NODES,
             Occurrence.PROFILE_COST: entry["reason"] == Reason.PROFILE_COST,
             Occurrence.UNMET_MEMBER_COUNT: entry["reason"] == Reason.SMALL_GROUP and entry["sample_count"],
@@ -289,7 +291,7 @@ class StepReplay:
         }
         self.occurrences.update(occurrence for occurrence, holds in conditions.items() if holds)
         member.worker_name = worker_name
-        member.period = period
+        member.period, member.backlog = period, int(entry["backlog"])
 
     def _create_optimizer(self) -> OptimizerStep:
         learning_rate = compute_learning_rate(self._policy, step=len(self.scores))

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from guildhall.accounting.schedule import compute_step_quotas, find_illegal_period_changes
-from guildhall.orchestrator.durations import DurationEstimate, Visits
-from guildhall.orchestrator.periods import MAX_WAIT_SHARE, choose_periods
+from guildhall.scheduling.durations import DurationEstimate, Visits
+from guildhall.scheduling.periods import WAIT_BUDGET, choose_periods
 
 STEP_SECONDS = 0.1
 MEMBER_COUNT = 400
@@ -24,8 +24,15 @@ def test_period_is_the_shortest_that_bounds_the_wait(seconds):
     periods = choose_final_periods([seconds])
 
     share = (seconds - STEP_SECONDS / 3) / (periods[0] * STEP_SECONDS)
-    assert MAX_WAIT_SHARE / 2 < share <= MAX_WAIT_SHARE
+    assert WAIT_BUDGET / 2 < share <= WAIT_BUDGET
     assert set(periods[1:]) == {1}
+
+
+def test_members_at_many_distances_share_one_budget():
+    seconds = np.array([0.07, 0.1, 0.15, 0.25, 0.45])
+    periods = choose_final_periods(seconds)[:5]
+    waits = [np.max((seconds - STEP_SECONDS / 3) * (step % periods == 0)) for step in range(128)]
+    assert WAIT_BUDGET / 2 < np.mean(waits) / STEP_SECONDS <= WAIT_BUDGET
 
 
 def test_nearby_member_has_no_period_however_short_the_steps_are():

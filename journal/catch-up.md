@@ -1,0 +1,28 @@
+# Catching up on missed samples
+
+## Problem
+
+A step that [closes early](step-deadline.md) skips a node that is silent for a moment. Pay follows the applied samples, so each such skip cost the member a step's quota.
+
+## Design
+
+Each entry records its member's backlog. A missed visit adds its step quota, up to the samples of 64 steps, and later visits exceed their quota by up to a quarter.
+The audit and the reference schedule replay the column, and a new leader reads it from the last record.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Who keeps the backlog? | The worker, which knows the previous step's outcome; the leader, which plans ahead of it | The leader, so that the plan has each visit's true size. It subtracts what the steps in flight have requested, and the audit checks an upper bound, so the lag need not be fixed. |
+| Do the others make room? | Yes, as for a period; no | No. A miss left an earlier step short by as much, and nobody's quota should depend on another member's absence. |
+| How fast? | At once; a quarter of the quota per visit | A quarter. After an outage of all members, a step is then at most a quarter larger. It covers a member that misses a fifth of its visits. |
+| Replace periods by a backlog too? | A distant member would supply its samples in arrears, and a period could change in any step | No. Stored records need the old rule anyway, and the batch could not be kept constant ahead of time. |
+
+No member gains by missing steps: its total never exceeds the sum of its quotas, and its scores are compared with those of the same steps.
+A visit that fails with `node_error` or `invalid` adds nothing, so a node cannot discard an update that it has seen and supply it again.
+
+A noisy visit's floor is the noise of eight times its samples. Among six protected members, a quarter more samples from one would add a quarter to everyone's noise.
+So catch-up and periods enlarge a noisy visit only up to an eighth of the noise that the step has anyway.
+
+## A wrong guess
+
+We first left out `slow_nodes`, as a lasting condition. In the simulator, three pauses of 2 s within 15 s made a member count as slow, and it supplied 85% of its quota.
+With that reason included it supplies exactly 100%.

@@ -1,0 +1,75 @@
+"""The schedule of one step. Arrays are indexed by member index."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.entries import Reason
+from guildhall.accounting.quotas import Allocation
+from guildhall.accounting.schedule import (
+    compute_max_catch_up,
+    compute_max_periods,
+    compute_step_quotas,
+    find_reason_without_visit,
+)
+from guildhall.scheduling.durations import DurationEstimate, Integers
+from guildhall.scheduling.periods import choose_periods
+
+# Stands in for the step's duration until one is measured. It only scales the periods that are kept.
+UNKNOWN_STEP_SECONDS = 1.0
+
+
+class SizeLimits(NamedTuple):
+    # The largest visit that the member's nodes accept.
+    max_quotas: Integers
+    # A larger visit would raise the step's noise floor, and thereby add noise to the others' updates.
+    max_extended_quotas: Integers
+
+
+class StepSchedule(NamedTuple):
+    periods: Integers
+    # The samples of each visit, and the part of them that is taken from the member's backlog.
+    quotas: Integers
+    catch_up_counts: Integers
+    # Reason.NONE if the step visits the member.
+    reasons: bytes
+    has_rotated_quotas: bool
+
+
+def plan_step(
+    step: int,
+    control: ControlState,
+    allocation: Allocation,
+    previous_periods: Integers,
+    backlogs: Integers,
+    limits: SizeLimits,
+    estimate: DurationEstimate,
+    now: float,
+) -> StepSchedule:
+    """backlogs are the samples of missed visits that no step has requested yet. No argument is changed."""
+    indexes, base_quotas = allocation.member_indexes, np.fromiter(allocation.quotas.values(), np.int64)
+    max_quotas, max_extended_quotas = limits.max_quotas[indexes], limits.max_extended_quotas[indexes]
+    max_periods = compute_max_periods(control.policy, base_quotas)
+    max_periods = max_periods.clip(max=(max_extended_quotas // base_quotas.clip(1)).clip(1))
+    distances = estimate.estimate_distances(previous_periods)[indexes]
+    inputs = base_quotas, previous_periods[indexes], distances, estimate.step_seconds or UNKNOWN_STEP_SECONDS
+    # Every period can change in step 0, and no distant member is due in step 1. Rounding can add one sample.
+    if (max_quotas <= base_quotas.sum()).any():
+        nearby_quotas = compute_step_quotas(base_quotas, choose_periods(0, *inputs, max_periods), 1)
+        max_periods = np.where((nearby_quotas >= max_quotas).any(), 1, max_periods)
+    periods, quotas = np.ones_like(previous_periods), np.zeros_like(previous_periods)
+    periods[indexes] = choose_periods(step, *inputs, max_periods)
+    quotas[indexes] = compute_step_quotas(base_quotas, periods[indexes], step)
+    # The periods fit the quotas without rotation into the batch and into the nodes' limits.
+    rotated = compute_step_quotas(allocation.rotate_quotas(step), periods[indexes], step)
+    is_rotated = bool(allocation.tied_groups and rotated.sum() == quotas.sum() and all(rotated <= max_quotas))
+    if is_rotated:
+        quotas[indexes] = rotated
+    rows = zip(control.members.values(), periods.tolist(), estimate.find_slow_members(now), strict=True)
+    reasons = bytes(find_reason_without_visit(control, member, step, *row) for member, *row in rows)
+    counts = np.minimum(
+        np.minimum(backlogs, compute_max_catch_up(quotas)), limits.max_extended_quotas - quotas
+    )
+    counts = counts.clip(0) * (np.frombuffer(reasons, np.uint8) == Reason.NONE)
+    return StepSchedule(periods, quotas + counts, counts, reasons, is_rotated)
