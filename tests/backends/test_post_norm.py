@@ -6,11 +6,14 @@ from guildhall.accounting.manifest import Task
 from guildhall.backends.compilation.ir import UnsupportedModelError
 from guildhall.backends.compilation.native import Target
 from guildhall.backends.compilation.verification import perturb_weights
-from guildhall.backends.post_norm import evaluation
+from guildhall.backends.post_norm import backend, products
 from guildhall.backends.post_norm.backend import get_encoder
+from guildhall.backends.post_norm.cache import FrozenStateCache
+from guildhall.backends.post_norm.codegen import Dimensions
 from guildhall.backends.post_norm.encoder import Encoder
-from guildhall.backends.post_norm.evaluation import EncoderBatch, FrozenStateCache
-from guildhall.backends.selection import get_backend
+from guildhall.backends.post_norm.evaluation import EncoderBatch
+from guildhall.backends.post_norm.kernels import Kernels
+from guildhall.backends.selection import get_backend, get_protected_backend
 from guildhall.data.batch import Batch
 from guildhall.data.examples import Example, encode_examples
 from guildhall.errors import InvalidInputError
@@ -121,13 +124,22 @@ def test_kernels_for_an_older_cpu_give_the_same_gradient(model, batch, cpu, feat
     assert compute_relative_error(gradient, expected) < tolerance
 
 
-def test_frozen_layers_run_once_per_sample_whatever_its_batch(model, batch, monkeypatch):
-    encoder, cache, row_counts = get_encoder(model, np.float32), FrozenStateCache(), []
-    run_frozen_layers = encoder.run_frozen_layers
-    expected = run_frozen_layers(batch)
+def record_frozen_passes(encoder, monkeypatch):
+    run_frozen_layers, row_counts = encoder.run_frozen_layers, []
     monkeypatch.setattr(
         encoder, "run_frozen_layers", lambda x: row_counts.append(len(x)) or run_frozen_layers(x)
     )
+    return row_counts
+
+
+def limit_cache(monkeypatch, byte_count):
+    monkeypatch.setattr("guildhall.backends.post_norm.cache.MAX_CACHED_BYTES", byte_count)
+
+
+def test_frozen_layers_run_once_per_sample_whatever_its_batch(model, batch, monkeypatch):
+    encoder, cache = get_encoder(model, np.float32), FrozenStateCache()
+    expected = encoder.run_frozen_layers(batch)
+    row_counts = record_frozen_passes(encoder, monkeypatch)
     cache.obtain_states(encoder, batch[np.array([7, 3, 7, 20])])
     for _ in range(2):
         np.testing.assert_array_equal(cache.obtain_states(encoder, batch), expected)
@@ -135,10 +147,63 @@ def test_frozen_layers_run_once_per_sample_whatever_its_batch(model, batch, monk
     assert len(expected) == batch.lengths.sum()
 
     # A full cache keeps the most recent samples.
-    monkeypatch.setattr(evaluation, "MAX_CACHED_BYTES", int(batch.lengths[-5:].sum()) * expected[0].nbytes)
+    limit_cache(monkeypatch, int(batch.lengths[-5:].sum()) * expected[0].nbytes)
     for _ in range(2):
         np.testing.assert_array_equal(cache.obtain_states(encoder, batch), expected)
     assert row_counts[2:] == [len(batch) - 5]
+
+
+@pytest.mark.parametrize(("capacity_ratio", "pass_count"), [(1, 4), (0.5, 8)])
+def test_visits_cache_frozen_layers_only_for_a_dataset_that_fits(
+    model, batch, monkeypatch, capacity_ratio, pass_count
+):
+    encoder, weights = get_encoder(model, np.float32), perturb_weights(model)
+    limit_cache(monkeypatch, capacity_ratio * encoder.run_frozen_layers(batch).nbytes)
+    row_counts, node_backend = record_frozen_passes(encoder, monkeypatch), backend.PostNormBackend(model)
+    visits = [batch[:20], batch[20:]] * 4
+    gradients = [node_backend.run_visit(weights, samples, 0, None)[1] for samples in visits]
+    assert row_counts == [20] * pass_count
+    assert len(node_backend._visit_cache._states) == (len(batch) if capacity_ratio == 1 else 0)
+    np.testing.assert_array_equal(gradients[:2], gradients[-2:])
+
+
+@pytest.mark.parametrize("target", [Target(), Target(cpu="haswell", features="+avx,+avx2,+fma")])
+def test_integer_product_neither_overflows_nor_hides_an_undefined_row(target):
+    if not (products.has_integer_products(Target()) and products.has_integer_products(target)):
+        pytest.skip("this CPU has no integer products")
+    kernels, random = Kernels(Dimensions(64, 2, 1e-12), target, uses_integers=True), np.random.default_rng(0)
+    weights = random.standard_normal((1024, 64), np.float32)
+    weights[:, 0], weights[:, 1], weights[1:, 2] = 0, 1, 0
+    # A row that is parallel to a column gives the largest sum, and a single element the largest integer.
+    magnitudes = np.logspace(-12, 12, 64, dtype=np.float32)[:, None]
+    rows = np.concatenate([weights.T * magnitudes, -weights.T, [[np.nan] * 1024, [1e30] * 1024]], dtype="f4")
+    output = kernels.multiply_rows(
+        np.ascontiguousarray(rows), kernels.pack_weights(weights), np.zeros(64, "f4")
+    )
+    assert not np.isfinite(output[-2:]).any()
+    rows = rows[:-2].astype(np.float64)
+    norm_products = np.outer(np.linalg.norm(rows, axis=1), np.linalg.norm(weights, axis=0))
+    assert (np.abs(output[:-2] - rows @ weights) <= 1e-3 * norm_products).all()
+
+
+def test_only_protected_visits_use_integers_and_only_if_those_are_accurate(tmp_path, batch, monkeypatch):
+    model = create_model(tmp_path)
+    if not products.has_integer_products(Target()):
+        pytest.skip("this CPU has no integer products")
+    weights = perturb_weights(model)
+    expected = CentralizedModel(model).sum_gradients(weights, batch)
+
+    def measure_error(visit_backend):
+        return compute_relative_error(visit_backend.run_visit(weights, batch, 0, None)[1], expected)
+
+    assert measure_error(get_backend(model)) < 1e-5 < measure_error(get_protected_backend(model)) < 1e-3
+    np.testing.assert_array_equal(
+        get_protected_backend(model).bind_batch(batch, np.ones(len(batch))).compute_logits(weights),
+        LossEvaluator(model, batch).passes.compute_logits(weights),
+    )
+    monkeypatch.setattr(backend, "MAX_INTEGER_ERROR", 1e-6)
+    backend.get_integer_encoder.cache_clear()
+    assert measure_error(get_protected_backend(model)) < 1e-5
 
 
 @pytest.mark.filterwarnings("error")

@@ -32,6 +32,10 @@ class Integer:
     def __mul__(self, other: "Integer | int") -> "Integer":
         return Integer(self.builder, self.builder.write_instructions(["mul nsw i64 {0}, {1}"], self, other))
 
+    def __floordiv__(self, divisor: int) -> "Integer":
+        """self must not be negative."""
+        return Integer(self.builder, self.builder.write_instructions(["udiv i64 {0}, {1}"], self, divisor))
+
     def clamp_below(self, stop: "Integer | int") -> "Integer":
         """Return min(self, stop - 1)."""
         templates = ["sub i64 {1}, 1", "call i64 @llvm.smin(i64 {0}, i64 {last})"]
@@ -105,9 +109,9 @@ class FunctionBuilder:
         self._allocations: list[str] = []
         self._lines: list[str] = []
 
-    @property
-    def parameter_count(self) -> int:
-        return len(self._parameters)
+    def format_c_type(self) -> str:
+        types = ("char *" if parameter.startswith("ptr") else "int64_t" for parameter in self._parameters)
+        return f"void (*)({', '.join(types)})"
 
     def format_function(self, name: str) -> str:
         header = f"define void @{name}({', '.join(self._parameters)}) nounwind {{"

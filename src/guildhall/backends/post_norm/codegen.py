@@ -1,5 +1,6 @@
-"""The kernels of a transformer layer. Matrices are row-major, with one row per token and no padding.
+"""The kernels of a transformer layer besides its products with frozen weights.
 
+Matrices are row-major, with one row per token and no padding.
 A row's result depends only on its own sample, and not on the position of that sample in the batch.
 """
 
@@ -12,12 +13,8 @@ import numpy as np
 from guildhall.backends.compilation.elementwise import ELEMENTWISE_OPERATORS
 from guildhall.backends.compilation.elementwise_float64 import FLOAT64_OPERATORS
 from guildhall.backends.compilation.ir import Expression, Operand, apply_operator
-from guildhall.backends.compilation.native import Target
 from guildhall.backends.post_norm.builder import FunctionBuilder, Integer, Pointer
 
-TILE_ROW_COUNT = 6
-# The next panel of weights arrives from memory while this many tiles use the current one.
-PREFETCHING_TILE_COUNT = 8
 # Enough independent sums to hide the latency of a multiplication.
 ATTENTION_TILE_ROW_COUNT = 4
 
@@ -42,41 +39,6 @@ class _Matrix(NamedTuple):
 
     def transpose(self) -> "_Matrix":
         return _Matrix(self.start, self.column_stride, self.row_stride)
-
-
-def get_panel_width(target: Target) -> int:
-    """Return the column count of a panel of weights. The sums of one tile fill 3/4 of the registers."""
-    return target.register_count * 3 // 4 // TILE_ROW_COUNT * target.vector_size
-
-
-def write_product(code: FunctionBuilder, _: Dimensions) -> None:
-    """output = addend + rows @ weights, with float32 weights of shape [panel, inner_count, panel_width].
-
-    An addend_stride of 0 adds one row to all. addend may be output.
-    """
-    rows, weights, addend, output = code.declare_pointers(4)
-    row_count, inner_count, column_count, addend_stride = code.declare_integers(4)
-    panel_width = get_panel_width(code.target)
-    offsets = range(0, panel_width, code.lane_count)
-    for column in code.write_loop(column_count, panel_width):
-        panel = weights.cast_elements("float") + column * inner_count
-        for first_row in code.write_loop(row_count, TILE_ROW_COUNT):
-            # The last tile repeats the last row. It reads all its addends before it stores any sum.
-            tile_rows = [(first_row + index).clamp_below(row_count) for index in range(TILE_ROW_COUNT)]
-            starts = [rows + row * inner_count for row in tile_rows]
-            addends = [addend + row * addend_stride + column for row in tile_rows]
-            sums = [[code.create_variable((x + offset).load_vector()) for offset in offsets] for x in addends]
-            prefetch_step = max(1, panel_width // PREFETCHING_TILE_COUNT)
-            tile_index = _divide_integer(first_row, TILE_ROW_COUNT).clamp_below(PREFETCHING_TILE_COUNT)
-            next_panel = panel + inner_count * (tile_index * prefetch_step + panel_width)
-            for inner in code.write_loop(inner_count):
-                (next_panel + inner * prefetch_step).prefetch_line()
-                vectors = [(panel + inner * panel_width + offset).load_float32_vector() for offset in offsets]
-                for start, row_sums in zip(starts, sums, strict=True):
-                    _add_products(row_sums, (start + inner).broadcast_element(), vectors)
-            for row, row_sums in zip(tile_rows, sums, strict=True):
-                for offset, total in zip(offsets, row_sums, strict=True):
-                    (output + row * column_count + column + offset).store_vector(total.load_vector())
 
 
 def write_gelu(code: FunctionBuilder, _: Dimensions) -> None:
@@ -226,9 +188,7 @@ class _Head:
     def _write_scaled_similarities(self, left: _Matrix, right: _Matrix, output: _Matrix) -> None:
         """output = left @ right.T / sqrt(head_width). Lanes beyond the last token repeat it."""
         code = self._code
-        padded_length = (
-            _divide_integer(self._length + (code.lane_count - 1), code.lane_count) * code.lane_count
-        )
+        padded_length = (self._length + (code.lane_count - 1)) // code.lane_count * code.lane_count
         for row in code.write_loop(padded_length):
             source_row = row.clamp_below(self._length)
             for column in code.write_loop(self._head_width):
@@ -286,10 +246,6 @@ def _write_head_loop(
 def _add_products(sums: Sequence[Pointer], factor: Operand, vectors: Sequence[Expression]) -> None:
     for total, vector in zip(sums, vectors, strict=True):
         total.store_vector(total.load_vector() + vector * factor)
-
-
-def _divide_integer(value: Integer, divisor: int) -> Integer:
-    return Integer(value.builder, value.builder.write_instructions(["udiv i64 {0}, {1}"], value, divisor))
 
 
 def _get_operator(code: FunctionBuilder, name: str) -> Callable[[Expression], Expression]:

@@ -14,6 +14,7 @@ from guildhall.backends.compilation.native import Target
 from guildhall.backends.interface import FloatArray
 from guildhall.backends.post_norm.codegen import Dimensions
 from guildhall.backends.post_norm.kernels import Kernels, Normalization
+from guildhall.backends.post_norm.products import Panels
 from guildhall.data.batch import Batch
 from guildhall.models.flat import FlatModel
 from guildhall.models.post_norm import PostNormLayer, PostNormStructure, Projection
@@ -29,13 +30,16 @@ _Layout = Mapping[torch.Tensor, slice]
 class Encoder:
     """Thread-safe. All arrays have the dtype of target. weights is the flat vector or its encoder prefix."""
 
-    def __init__(self, model: FlatModel, structure: PostNormStructure, target: Target) -> None:
+    def __init__(
+        self, model: FlatModel, structure: PostNormStructure, target: Target, uses_integers: bool = False
+    ) -> None:
         _check_shapes(structure)
         self.dtype = target.dtype
         self.has_dropout = structure.permits_dropout and model.dropped_value_count > 0
         self._structure = structure
         norm = structure.embeddings.norm
-        self._kernels = Kernels(Dimensions(len(norm.weight), structure.head_count, norm.eps), target)
+        dimensions = Dimensions(len(norm.weight), structure.head_count, norm.eps)
+        self._kernels = Kernels(dimensions, target, uses_integers)
         layout: dict[torch.Tensor, slice] = {}
         start = 0
         for parameter in list_trainable_parameters(model.module).values():
@@ -193,7 +197,7 @@ class _Projection:
             self._rank, self._scale = adapter.down.out_features, adapter.scale
 
     @functools.cached_property
-    def _backward_panels(self) -> FloatArray:
+    def _backward_panels(self) -> Panels:
         return self._kernels.pack_weights(self._matrix)
 
     def project_rows(self, weights: FloatArray, rows: FloatArray) -> FloatArray:

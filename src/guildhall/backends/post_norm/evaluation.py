@@ -2,55 +2,19 @@
 
 import functools
 import itertools
-import threading
-from collections import OrderedDict
 from collections.abc import Sequence
 
 import numpy as np
 
 from guildhall.backends.interface import FloatArray
 from guildhall.backends.passes import compute_trunk_logits, differentiate_trunk_loss, run_eagerly
+from guildhall.backends.post_norm.cache import FrozenStateCache
 from guildhall.backends.post_norm.encoder import Encoder
 from guildhall.data.batch import Batch
 from guildhall.models.flat import FlatModel
 
 # Fewer tokens read the weights from memory too often, and the states of more leave the CPU's cache.
 TOKENS_PER_CHUNK = 384
-# Holds 1,100 samples of 19 tokens in both precisions, at a width of 384.
-MAX_CACHED_BYTES = 96 << 20
-
-
-class FrozenStateCache:
-    """The results of run_frozen_layers for the most recently used samples. Thread-safe.
-
-    A sample's states do not depend on its batch, so no result depends on the content of the cache.
-    """
-
-    def __init__(self) -> None:
-        self._states: OrderedDict[tuple[Encoder, bytes], FloatArray] = OrderedDict()
-        self._byte_count = 0
-        self._lock = threading.Lock()
-
-    def obtain_states(self, encoder: Encoder, batch: Batch) -> FloatArray:
-        keys = [
-            (encoder, row[:length].tobytes()) for row, length in zip(batch.tokens, batch.lengths, strict=True)
-        ]
-        with self._lock:
-            missing_rows = {key: row for row, key in enumerate(keys) if key not in self._states}
-            if missing_rows:
-                samples = batch[np.array(list(missing_rows.values()))]
-                states = encoder.run_frozen_layers(samples)
-                self._byte_count += states.nbytes
-                for key, part in zip(
-                    missing_rows, np.split(states, samples.lengths.cumsum()[:-1]), strict=True
-                ):
-                    self._states[key] = part.copy()
-            for key in keys:
-                self._states.move_to_end(key)
-            result = np.concatenate([self._states[key] for key in keys])
-            while self._byte_count > MAX_CACHED_BYTES:
-                self._byte_count -= self._states.popitem(last=False)[1].nbytes
-        return result
 
 
 class EncoderBatch:

@@ -1,23 +1,25 @@
 """The compiled kernels of one precision, as functions of contiguous arrays."""
 
-import ctypes
 from collections.abc import Callable
 from typing import NamedTuple
 
+import _cffi_backend
 import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.backends.compilation.ir import UnsupportedModelError
 from guildhall.backends.compilation.native import Target, allocate_aligned, compile_assembly
 from guildhall.backends.interface import FloatArray
-from guildhall.backends.post_norm import codegen
+from guildhall.backends.post_norm import codegen, products
 from guildhall.backends.post_norm.builder import FunctionBuilder
 from guildhall.backends.post_norm.codegen import Dimensions
+from guildhall.backends.post_norm.products import Panels
 from guildhall.errors import InvalidInputError
 
-_Writer = Callable[[FunctionBuilder, Dimensions], None]
-_WRITERS: tuple[_Writer, ...] = (
-    codegen.write_product,
+# cffi releases the GIL during each call, and refuses an array that is not contiguous.
+_FFI = _cffi_backend.FFI()
+_Writer = Callable[..., None]
+_LAYER_WRITERS: tuple[_Writer, ...] = (
     codegen.write_gelu,
     codegen.write_gelu_gradient,
     codegen.write_norm,
@@ -38,42 +40,44 @@ class Normalization(NamedTuple):
 class Kernels:
     """Thread-safe. All matrices have one row per token, and at least one row."""
 
-    def __init__(self, dimensions: Dimensions, target: Target) -> None:
+    def __init__(self, dimensions: Dimensions, target: Target, uses_integers: bool = False) -> None:
+        """uses_integers rounds both factors of multiply_rows to 16 bits, and requires float32."""
         if dimensions.head_width % target.vector_size:
             raise UnsupportedModelError(f"{dimensions.head_width=} is not a multiple of {target.vector_size}")
         self.dtype = target.dtype
         self._dimensions = dimensions
         self._target = target
-        builders = {write: FunctionBuilder(target) for write in _WRITERS}
-        for write, builder in builders.items():
-            write(builder, dimensions)
+        self._uses_integers = uses_integers
+        builders: dict[_Writer, FunctionBuilder] = {}
+        for write in _LAYER_WRITERS:
+            write(builders.setdefault(write, FunctionBuilder(target)), dimensions)
+        integer_writers = products.write_rounding, products.write_integer_product
+        for write in integer_writers if uses_integers else [products.write_product]:
+            write(builders.setdefault(write, FunctionBuilder(target)))
         assembly = "\n".join(builder.format_function(write.__name__) for write, builder in builders.items())
         self._engine = compile_assembly(assembly, target, has_variables=True)
-        # ctypes releases the GIL during each call. Addresses and integers both occupy one register.
         self._functions = {
-            write: ctypes.CFUNCTYPE(None, *[ctypes.c_int64] * builder.parameter_count)(
-                self._engine.get_function_address(write.__name__)
-            )
+            write: _FFI.cast(builder.format_c_type(), self._engine.get_function_address(write.__name__))
             for write, builder in builders.items()
         }
 
-    def pack_weights(self, weights: FloatArray) -> FloatArray:
+    def pack_weights(self, weights: FloatArray) -> Panels:
         """Return the form of a float32 matrix [inner_count, column_count] that multiply_rows needs."""
-        (inner_count, column_count), panel_width = weights.shape, codegen.get_panel_width(self._target)
-        if column_count % panel_width:
-            raise UnsupportedModelError(f"{column_count=} is not a multiple of {panel_width=}")
-        panels = allocate_aligned(weights.size, np.dtype(np.float32)).reshape(-1, inner_count, panel_width)
-        panels[:] = weights.reshape(inner_count, -1, panel_width).swapaxes(0, 1)
-        return panels
+        pack_matrix = products.pack_integers if self._uses_integers else products.pack_floats
+        return pack_matrix(weights, self._target)
 
-    def multiply_rows(self, rows: FloatArray, panels: FloatArray, addend: FloatArray) -> FloatArray:
+    def multiply_rows(self, rows: FloatArray, panels: Panels, addend: FloatArray) -> FloatArray:
         """Return addend + rows @ weights. addend is one row or a matrix."""
         column_count = addend.shape[-1]
         output = self._allocate_matrix(len(rows), column_count)
-        addend_stride = column_count if addend.ndim == 2 else 0
-        self._call(
-            codegen.write_product, rows, panels, addend, output, *rows.shape, column_count, addend_stride
-        )
+        sizes = len(rows), panels.values.shape[1], column_count, column_count if addend.ndim == 2 else 0
+        if panels.column_units is None:
+            self._call(products.write_product, rows, panels.values, addend, output, *sizes)
+            return output
+        pairs, row_units = self._allocate_matrix(*sizes[:2]), np.empty(len(rows), self.dtype)
+        self._call(products.write_rounding, rows, pairs, row_units, *rows.shape)
+        factors = pairs, row_units, panels.values, panels.column_units
+        self._call(products.write_integer_product, *factors, addend, output, *sizes)
         return output
 
     def apply_gelu(self, inputs: FloatArray, in_place: bool) -> FloatArray:
@@ -124,4 +128,4 @@ class Kernels:
         return allocate_aligned(row_count * column_count, self.dtype).reshape(row_count, column_count)
 
     def _call(self, write: _Writer, *arguments: FloatArray | int) -> None:
-        self._functions[write](*(x if isinstance(x, int) else x.ctypes.data for x in arguments))
+        self._functions[write](*(x if isinstance(x, int) else _FFI.from_buffer(x) for x in arguments))
