@@ -50,6 +50,9 @@ class EagerBackend:
     def prepare_visit(self) -> None:
         self.prepare_encoder()
 
+    def prepare_encoder_visit(self) -> None:
+        self.prepare_visit()
+
     def prepare_evaluation(self) -> None:
         get_smoothness(self._model)
         for dtype in np.float32, np.float64:
@@ -90,6 +93,10 @@ class EagerBackend:
         self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None
     ) -> tuple[CutTensor, Vector]:
         return run_split_visit(self, self._model, weights, batch, dropout_seed, out)
+
+    def run_encoder_visit(self, weights: Vector, batch: Batch, dropout_seed: int) -> tuple[CutTensor, Vector]:
+        activations, gradient = self.run_visit(weights, batch, dropout_seed, None)
+        return activations, gradient[: self._model.encoder_parameter_count]
 
     def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch:
         return EagerBatch(self._model, batch, sample_weights)

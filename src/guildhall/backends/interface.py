@@ -48,6 +48,8 @@ class Backend(Protocol):
 
     def prepare_visit(self) -> None: ...
 
+    def prepare_encoder_visit(self) -> None: ...
+
     def prepare_evaluation(self) -> None: ...
 
     def run_encoder(self, weights: Vector, batch: Batch, dropout_seed: int) -> tuple[CutTensor, BackwardPass]:
@@ -76,5 +78,8 @@ class Backend(Protocol):
         self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None
     ) -> tuple[CutTensor, Vector]:
         """Return the activations and the gradient of a whole visit. out receives the second."""
+
+    def run_encoder_visit(self, weights: Vector, batch: Batch, dropout_seed: int) -> tuple[CutTensor, Vector]:
+        """Like run_visit, but return only the encoder prefix of the gradient, which takes less time."""
 
     def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch: ...

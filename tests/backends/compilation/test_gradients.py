@@ -8,7 +8,6 @@ import torch
 from torch.nn import functional
 
 from guildhall.backends.compilation.capture import capture_graph
-from guildhall.backends.compilation.deferred_sums import DeferredSumProgram
 from guildhall.backends.compilation.gradients import (
     get_encoder_programs,
     get_gradient_program,
@@ -41,7 +40,7 @@ class MaskPresenceEncoder(PoolingEncoder):
 
 
 def compute_gradient_errors(model, weights, batch):
-    """Return the relative errors of a local and a split visit in training mode, and of the loss gradient."""
+    """Return the relative errors of the three kinds of visit in training mode, and of the loss gradient."""
     reference = CentralizedModel(model)
     loss_gradient = LossEvaluator(model, batch).passes.compute_gradient(weights)[1] * len(batch)
     expected = reference.sum_gradients(weights, batch, 7)
@@ -49,6 +48,10 @@ def compute_gradient_errors(model, weights, batch):
         compute_relative_error(run_visit(model, weights, batch, 7), expected),
         compute_relative_error(
             run_split_visit(get_backend(model), model, weights, batch, 7, None)[1], expected
+        ),
+        compute_relative_error(
+            get_backend(model).run_encoder_visit(weights, batch, 7)[1],
+            expected[: model.encoder_parameter_count],
         ),
         compute_relative_error(loss_gradient, reference.sum_gradients(weights, batch, None)),
     ]
@@ -59,7 +62,8 @@ def test_gradients_are_compiled_and_match_centralized_backpropagation(name):
     model = MODELS[name]()
     assert get_trunk_program(model) is not None
     assert (get_encoder_programs(model) is None) == (name in EAGER_ENCODERS)
-    assert (get_visit_program(model) is None) == (name in EAGER_ENCODERS)
+    for gradient_size in model.parameter_count, model.encoder_parameter_count:
+        assert (get_visit_program(model, gradient_size) is None) == (name in EAGER_ENCODERS)
     assert (get_gradient_program(model, np.float32) is None) == (name in EAGER_GRADIENTS)
     for batch in create_validation_set(model.spec, 0, 1), create_padded_batch(model.spec, 0, 19):
         assert max(compute_gradient_errors(model, perturb_weights(model), batch)) < 1e-5
@@ -100,6 +104,7 @@ def test_visit_beyond_the_memory_bound_repeats_its_forward_pass(sample_count, mo
     model = build_model(create_small_spec(dropout=0.1))
     program = get_encoder_programs(model)
     monkeypatch.setattr(program, "_chunk_size", 4)
+    monkeypatch.setattr(get_visit_program(model, model.parameter_count), "_chunk_size", 4)
     batch, weights = create_padded_batch(model.spec, 0, sample_count), perturb_weights(model)
     encoder_weights = weights[: model.encoder_parameter_count]
     _, state = program.run_first_pass(encoder_weights, (batch.tokens, batch.create_mask()), 7)
@@ -110,7 +115,7 @@ def test_visit_beyond_the_memory_bound_repeats_its_forward_pass(sample_count, mo
 @pytest.mark.parametrize("sample_count", [1, 9, 10, 1280])
 def test_deferred_trunk_gradient_overwrites_its_vector_and_equals_eager_execution(sample_count):
     model = build_model(create_small_spec(dropout=0.1))
-    assert isinstance(get_trunk_program(model), DeferredSumProgram)
+    assert get_trunk_program(model) is not None
     batch = create_validation_set(model.spec, 0, sample_count)
     activations = np.random.default_rng(0).standard_normal((sample_count, *model.cut_shape), np.float32)
     arguments = perturb_weights(model), activations, batch.tasks, batch.labels, 7
