@@ -53,7 +53,7 @@ def train_centrally(
 
     One thread needs the least CPU time.
     """
-    spec, splits = _load_data(directory, model_name, seed)
+    spec, splits = load_data(directory, model_name, seed)
     torch.set_num_threads(thread_count)
     torch.manual_seed(seed)
     start_time, start_cpu_time = time.monotonic(), time.process_time()
@@ -104,7 +104,7 @@ def train_on_cluster(
     seed: int = 0,
 ) -> None:
     """Default settings, with the training rows divided at random. The clock starts with `cluster up`."""
-    spec, splits = _load_data(directory, model_name, seed)
+    spec, splits = load_data(directory, model_name, seed)
     examples = [splits["train"][row] for row in np.random.default_rng(seed).permutation(len(splits["train"]))]
     with tempfile.TemporaryDirectory() as temporary_directory:
         root = Path(temporary_directory)
@@ -149,7 +149,7 @@ def _record_versions(
             yield version, times, decode_weights(client.download_weights(version))
 
 
-def _load_data(directory: Path, model_name: str, seed: int) -> tuple[ModelSpec, dict[str, list[Example]]]:
+def load_data(directory: Path, model_name: str, seed: int) -> tuple[ModelSpec, dict[str, list[Example]]]:
     tasks, splits = read_clinc_examples(directory)
     spec = ModelSpec(tasks=tasks, factory="huggingface", tokenizer=model_name, vocabulary_size=30522)
     return replace(spec, seed=seed), splits
