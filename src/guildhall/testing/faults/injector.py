@@ -7,6 +7,7 @@ import random
 import shutil
 import signal
 import tempfile
+import threading
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
@@ -162,6 +163,8 @@ class FaultInjector:
         match fault.kind:
             case "pause":
                 return self._pause_processes(processes.list_process_trees(self.cluster, names))
+            case "slow":
+                return self._throttle_processes(fault, names)
             case "partition" | "partition_inbound" | "partition_outbound":
                 blocks = fault.kind != "partition_outbound", fault.kind != "partition_inbound"
                 pids = [pid for name in names if (pid := self.cluster.get_pid(name))]
@@ -179,6 +182,20 @@ class FaultInjector:
     async def _pause_processes(self, targets: Sequence[psutil.Process]) -> AsyncIterator[Effects]:
         async with processes.pause_processes(targets) as stopped_count:
             yield {"stopped_processes": stopped_count}
+
+    @contextlib.asynccontextmanager
+    async def _throttle_processes(self, fault: Fault, names: Sequence[str]) -> AsyncIterator[Effects]:
+        effects = {"stops": 0}
+        has_ended = threading.Event()
+        group_ids = [pid for name in names if (pid := self.cluster.get_pid(name))]
+        running_seconds = fault.running_fraction * fault.period_seconds
+        arguments = group_ids, fault.period_seconds - running_seconds, running_seconds, has_ended
+        throttling = asyncio.create_task(asyncio.to_thread(processes.throttle_groups, *arguments))
+        try:
+            yield effects
+        finally:
+            has_ended.set()
+            effects["stops"] = await throttling
 
     @contextlib.asynccontextmanager
     async def _partition_network(self, partition: Partition) -> AsyncIterator[Effects]:

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import os
 import resource
 import signal
+import threading
 import time
 from collections.abc import AsyncIterator, Iterable, Sequence
 
@@ -68,6 +70,21 @@ async def pause_processes(processes: Sequence[psutil.Process]) -> AsyncIterator[
         yield len(processes) - len(pending)
     finally:
         send_signal(processes, signal.SIGCONT)
+
+
+def throttle_groups(
+    group_ids: Sequence[int], stopped_seconds: float, running_seconds: float, has_ended: threading.Event
+) -> int:
+    """Stop and resume the process groups until has_ended is set. Returns the number of stops."""
+    stop_count = 0
+    while not has_ended.is_set():
+        for signal_number, seconds in (signal.SIGSTOP, stopped_seconds), (signal.SIGCONT, running_seconds):
+            for group_id in group_ids:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(group_id, signal_number)
+                    stop_count += signal_number == signal.SIGSTOP
+            has_ended.wait(seconds)
+    return stop_count
 
 
 def set_file_size_limit(host: Host, names: Sequence[str], is_full: bool) -> int:

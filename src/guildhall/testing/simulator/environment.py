@@ -133,7 +133,7 @@ async def _open_listener(
 
 def _get_cpu_seconds() -> float:
     process = cast(Process, asyncio.get_running_loop())
-    return process.cpu_share * process.time()
+    return process.cpu_share * (process.time() - process.paused_seconds)
 
 
 def _simulate_fsync(_: int) -> None:

@@ -76,6 +76,9 @@ class VirtualLoop(asyncio.BaseEventLoop):
         # Until this time, some of the process's fsync calls fail.
         self.disk_recovery_time = 0.0
         self._pause_count = 0
+        self._pause_time = 0.0
+        # The total of the pauses that have ended.
+        self.paused_seconds = 0.0
         self._ready_handles: deque[asyncio.Handle] = deque()
         self._live_tasks: set[asyncio.Task[Any]] = set()
         self._executor_idle_times: dict[object, float] = {}
@@ -88,12 +91,24 @@ class VirtualLoop(asyncio.BaseEventLoop):
         self._deliver_handle(asyncio.Handle(callback, arguments, self))
 
     def pause_process(self) -> None:
+        if not self._pause_count:
+            self._pause_time = self.time()
         self._pause_count += 1
 
     def resume_process(self) -> None:
         self._pause_count -= 1
         if not self._pause_count:
+            self.paused_seconds += self.time() - self._pause_time
             self._run_ready_handles()
+
+    def throttle_process(
+        self, duration_seconds: float, period_seconds: float, running_fraction: float
+    ) -> None:
+        """Let the process run only during running_fraction of each period."""
+        stopped_seconds = (1 - running_fraction) * period_seconds
+        for index in range(int(duration_seconds / period_seconds)):
+            self.scheduler.schedule_call(index * period_seconds, self.pause_process)
+            self.scheduler.schedule_call(index * period_seconds + stopped_seconds, self.resume_process)
 
     def kill_process(self) -> None:
         """Unwind all tasks. Their cleanup has no outside effect, because a dead process performs no I/O."""

@@ -23,6 +23,7 @@ FaultRole = Literal["agent", "worker", "scorer", "orchestrator", "ledger", "api"
 FaultKind = Literal[
     "kill",
     "pause",
+    "slow",
     "partition",
     "partition_inbound",
     "partition_outbound",
@@ -175,6 +176,9 @@ class Fault(Settings, frozen=True, kw_only=True):
     # For role="ledger": choose the replica that leads etcd first, instead of a random one.
     includes_etcd_leader: bool = False
     clock_offset_seconds: Annotated[float, Meta(ge=-1e9, le=1e9)] = 45 * 86400.0
+    # For kind="slow": the process runs during this fraction of each period, and is stopped otherwise.
+    running_fraction: Annotated[float, Meta(gt=0, lt=1)] = 0.1
+    period_seconds: Annotated[float, Meta(ge=0.01, le=60)] = 0.2
 
     def __post_init__(self) -> None:
         if self.role == "scorer" and self.kind not in ("kill", "pause"):

@@ -1,0 +1,59 @@
+import itertools
+
+import pytest
+
+from guildhall.transport.slow_peers import PROBE_INTERVAL_SECONDS, SlowPeerDetector
+
+
+def run_probes(detector, get_delays, duration_seconds, utilization=0.1):
+    """Return the times at which slow_names changed, with its new value."""
+    changes = []
+    for index in range(int(duration_seconds / PROBE_INTERVAL_SECONDS)):
+        now, previous_names = index * PROBE_INTERVAL_SECONDS, detector.slow_names
+        for name, delay_seconds in get_delays(now).items():
+            detector.record_reply(name, now - delay_seconds, utilization * now, now)
+        detector.update_peers(utilization * now, now)
+        if detector.slow_names != previous_names:
+            changes.append((round(now), set(detector.slow_names)))
+    return changes
+
+
+@pytest.mark.parametrize(
+    ("get_delays", "utilization", "expected_changes"),
+    [
+        (lambda now: {"a": 0.1 * (10 < now < 40), "b": 0}, 0.1, [(13, {"a"}), (44, set())]),
+        (lambda now: {"a": 0.1 * (now > 10), "b": 0}, 0.9, []),
+        (lambda now: {"a": 0.1 * (now > 10), "b": 0.06 * (now % 1 < 0.3)}, 0.1, []),
+        (lambda now: {"a": 0.1, "b": 0}, 0.1, []),
+        (lambda now: {"a": 0.9 * (10 < now < 12), "b": 0}, 0.1, []),
+        (
+            lambda now: {"a": 0.1 * (now > 10)} | ({"b": 0} if now < 15 else {}),
+            0.1,
+            [(13, {"a"}), (16, set())],
+        ),
+    ],
+    ids=["slow", "busy", "all_overloaded", "always_distant", "one_stall", "last_peer"],
+)
+def test_peers_that_are_avoided(get_delays, utilization, expected_changes):
+    assert run_probes(SlowPeerDetector(0), get_delays, 60, utilization) == expected_changes
+
+
+def test_peer_that_is_slow_only_under_load_is_tried_ever_more_rarely():
+    detector = SlowPeerDetector(0)
+
+    changes = run_probes(
+        detector, lambda now: {"a": 0.1 * (now > 1 and not detector.slow_names), "b": 0}, 200
+    )
+
+    durations = [end - start for (start, names), (end, _) in itertools.pairwise(changes) if names]
+    assert durations == pytest.approx([10, 20, 40, 80], abs=1)
+
+
+@pytest.mark.parametrize(("utilization", "expected_delay"), [(0.1, 0.1), (0.9, 0)])
+def test_own_delay_is_common_to_all_peers_and_excludes_own_work(utilization, expected_delay):
+    detector = SlowPeerDetector(0)
+    run_probes(detector, lambda now: {"a": 0.1 * (now > 1), "b": 0.15 * (now > 1)}, 10, utilization)
+
+    assert detector.get_own_delay() == pytest.approx(expected_delay)
+    assert not detector.is_slower_than_self(0.15)
+    assert detector.is_slower_than_self(0.25)
