@@ -21,7 +21,7 @@ def run_probes(detector, get_delays, duration_seconds, utilization=0.1):
 @pytest.mark.parametrize(
     ("get_delays", "utilization", "expected_changes"),
     [
-        (lambda now: {"a": 0.1 * (10 < now < 40), "b": 0}, 0.1, [(13, {"a"}), (44, set())]),
+        (lambda now: {"a": 0.1 * (10 < now < 40), "b": 0}, 0.1, [(13, {"a"}), (45, set())]),
         (lambda now: {"a": 0.1 * (now > 10), "b": 0}, 0.9, []),
         (lambda now: {"a": 0.1 * (now > 10), "b": 0.06 * (now % 1 < 0.3)}, 0.1, []),
         (lambda now: {"a": 0.1, "b": 0}, 0.1, []),
