@@ -57,4 +57,4 @@ def test_worker_refuses_an_invalid_reply(changes, message):
     passes = VisitPasses(build_model(MASKED_SPEC), Arena(), np.random.default_rng(0))
     reply = replace(run_request((0, 1, 0)), **changes)
     with pytest.raises(InvalidInputError, match=message):
-        passes.run_trunk(SimpleNamespace(row_count=SAMPLE_COUNT, reply=reply), None)
+        passes.run_trunk(SimpleNamespace(row_count=SAMPLE_COUNT, reply=reply, codec="float32"), None)

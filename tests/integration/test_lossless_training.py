@@ -1,4 +1,4 @@
-"""Without vetoes, clipping and discounts, training over sockets is centralized training on its batches."""
+"""In float32 and without vetoes, clipping and discounts, training over sockets is centralized training."""
 
 import pytest
 
@@ -26,7 +26,13 @@ def wait_for_nodes(cluster):
 
 @pytest.mark.parametrize("cut", ["pooled", "token"])
 def test_each_of_fifty_steps_follows_an_independent_centralized_run(tmp_path, cut):
-    policy = TrainingPolicy(target_batch_size=64, clip_factor=1e12, learning_rate=0.0005, decay_start_step=30)
+    policy = TrainingPolicy(
+        target_batch_size=64,
+        clip_factor=1e12,
+        learning_rate=0.0005,
+        decay_start_step=30,
+        visit_codec="float32",
+    )
     spec = create_training_spec(
         4, nodes_per_member=2, model=create_small_spec(cut=cut), policy=policy, pay_rules=UNLIMITED_PAY_RULES
     )

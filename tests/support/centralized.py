@@ -1,8 +1,13 @@
 """Applies the float64 reference of guildhall.testing.checks to a test's own model and samples."""
 
+import functools
+
 import numpy as np
 
+from guildhall.formats.entries import Codec
+from guildhall.learning.planner import derive_visit_seed
 from guildhall.testing.checks.reference_model import ReferenceModel
+from guildhall.testing.checks.reference_rounding import Alternatives, round_gradient, round_weights
 from guildhall.testing.checks.reference_training import (
     OptimizerStep,
     compute_learning_rate,
@@ -18,6 +23,19 @@ class CentralizedModel(ReferenceModel):
     def compute_loss(self, weights, batch):
         """Return the mean loss in evaluation mode."""
         return self.compute_losses(weights, batch).mean().item()
+
+    def repeat_visit(self, weights, batch, manifest_seed, step, row):
+        """Return the gradient of the entry row, with the rounding that it records, and its Alternatives."""
+        if row["codec"] not in (Codec.INT8_SPLIT, Codec.INT8_LOCAL):
+            return self.sum_gradients(weights, batch), Alternatives()
+        lengths = [parameter.numel() for parameter in self._parameters]
+        node_weights = round_weights(weights, lengths, manifest_seed, step)
+        seed = derive_visit_seed(manifest_seed, step, int(row["member_index"]))
+        parts = self.compute_gradient_parts(
+            weights, node_weights, batch, seed, row["codec"] == Codec.INT8_LOCAL
+        )
+        node_part, alternatives = round_gradient(parts[0], lengths, seed)
+        return node_part + parts[1], alternatives
 
 
 class CentralizedBaseline:
@@ -56,16 +74,18 @@ class CentralizedOptimizer:
 def find_rejecting_rule(reference, weights, update, rules, probes):
     """Return the index of the first rule that rejects update, or None. probes maps a skill to its Batch."""
     weights, update = weights.astype(np.float64), update.astype(np.float64)
-
-    def create_probe(skill):
-        return CentralizedBaseline(reference, weights, probes[skill])
-
     for index, rule in enumerate(rules):
-        # ExcludeTask and MaxTotalSkillGain raise an exception, because their inputs are unknown here.
-        excess, _ = measure_excess(rule, update, create_probe, task_names=None, skill_totals=None)
-        if excess > 0:
+        if measure_rule_excess(reference, weights, update, probes, Alternatives(), rule) > 0:
             return index
     return None
+
+
+def measure_rule_excess(reference, weights, update, probes, alternatives, rule):
+    """Return the excess over the rule's limit, or 0 if alternatives can reach the limit."""
+    get_probe = functools.cache(lambda skill: CentralizedBaseline(reference, weights, probes[skill]))
+    # ExcludeTask and MaxTotalSkillGain raise an exception, because their inputs are unknown here.
+    excess, _ = measure_excess(rule, update, get_probe, task_names=None, skill_totals=None)
+    return alternatives.reduce_excess(excess, rule, update, get_probe)
 
 
 def compute_relative_error(actual, expected):

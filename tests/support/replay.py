@@ -1,7 +1,8 @@
 """A cluster's committed history, read through its API and checked against tests.support.centralized."""
 
+import functools
+
 import numpy as np
-import pytest
 
 from guildhall.accounting.export_format import read_export
 from guildhall.config import AgentConfig, load_config
@@ -18,6 +19,7 @@ from guildhall.protection.shares import compute_unit
 from guildhall.testing.checks.ledger import ExportedLedger
 from guildhall.testing.checks.reference_curvature import ProtectedScoring
 from guildhall.testing.checks.reference_noise import NoiseChecker
+from guildhall.testing.checks.reference_rounding import convert_rounded_gradient, subtract_alternatives
 from guildhall.testing.checks.reference_schedule import replay_schedule
 from guildhall.testing.checks.reference_training import (
     compute_moment_factors,
@@ -28,8 +30,7 @@ from tests.support.centralized import (
     CentralizedBaseline,
     CentralizedModel,
     CentralizedOptimizer,
-    compute_relative_error,
-    find_rejecting_rule,
+    measure_rule_excess,
 )
 
 # Rounding weights near 1 to float32 alone gives a relative error of up to 1e-4 in a step of 1e-3.
@@ -106,6 +107,7 @@ class RecordedRun:
             rows = decode_entries(record.entries)
             assert list(noise_checker.check_step(record, rows)) == []
             change = expected_change = self.weights[step.step + 1] - self.weights[step.step]
+            self._alternatives = []
             if selected_steps is None or step.step in selected_steps:
                 expected_change = sum(self._verify_entry(step, entry, optimizer) for entry in step.entries)
                 expected_change += optimizer.compute_supplement(model, record, rows, noise_keys)
@@ -113,7 +115,8 @@ class RecordedRun:
             if not applied_entries:
                 assert not change.any()
                 continue
-            assert compute_relative_error(change, expected_change) < STEP_TOLERANCE, f"step={step.step}"
+            error = np.linalg.norm(subtract_alternatives(change - expected_change, self._alternatives))
+            assert error < STEP_TOLERANCE * np.linalg.norm(expected_change), f"step={step.step}"
             optimizer.record_step(step.step, change, *compute_moment_factors(model, record, rows))
 
     def _compute_score(self, step, update):
@@ -135,23 +138,30 @@ class RecordedRun:
             return 0
         reference, weights, batch = self.reference, self.weights[step.step], self.read_samples([entry])
         assert entry.path[0].model_version == step.step, entry
-        gradient = reference.sum_gradients(weights, batch)
         record = self._records[step.step + 1]
         row = decode_entries(record.entries)[step.entries.index(entry)]
         floor_count = count_floor_samples(self.spec.model, record, row)
-        update = optimizer.compute_update(step.step, gradient, len(batch), step.batch_size, floor_count)
-        update *= 1 - entry.discount / 1000
+        update, alternatives = convert_rounded_gradient(
+            *reference.repeat_visit(weights, batch, self.spec.seed, step.step, row),
+            lambda gradient: (
+                (1 - entry.discount / 1000)
+                * optimizer.compute_update(step.step, gradient, len(batch), step.batch_size, floor_count)
+            ),
+        )
         if noise_key := self._noise_keys.get(entry.path[0].node_id):
             noise = optimizer.compute_noise(record, row, noise_key)
             assert noise.any(), entry
             update += noise
         rules = self._rules[entry.member_id, entry.profile_version]
+        measure = functools.partial(
+            measure_rule_excess, reference, weights, update, self._probes, alternatives
+        )
         if entry.status == "vetoed":
-            recorded_rules = [rules[entry.rule_index]]
-            assert find_rejecting_rule(reference, weights, update, recorded_rules, self._probes) == 0, entry
+            assert measure(rules[entry.rule_index]) >= 0, entry
             assert entry.score == 0, entry
             return 0
-        assert find_rejecting_rule(reference, weights, update, rules, self._probes) is None, entry
+        assert all(measure(rule) <= 0 for rule in rules), entry
+        self._alternatives.append(alternatives)
         expected_score = self._compute_score(step.step, update)
         assert entry.status == "applied", entry
         if entry.path[0].is_protected:
@@ -168,7 +178,12 @@ class RecordedRun:
                 (entry.score * 1e-9, expected_score, exact_score, -loss_gradient @ update)
             )
             return update
-        assert entry.score * 1e-9 == pytest.approx(expected_score, abs=SCORE_TOLERANCE), entry
+        if abs(error := entry.score * 1e-9 - expected_score) > SCORE_TOLERANCE:
+            samples = select_samples(self.validation_set, record.validation_draw)
+            error = alternatives.reduce_error(
+                error, -CentralizedBaseline(reference, weights, samples).gradient
+            )
+        assert abs(error) <= SCORE_TOLERANCE, entry
         return update
 
 

@@ -13,6 +13,7 @@ MAX_IDENTIFIER_LENGTH = 63
 Identifier = Annotated[str, Meta(pattern=rf"^[a-z0-9][a-z0-9._-]{{0,{MAX_IDENTIFIER_LENGTH - 1}}}$(?!\n)")]
 Sha256 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 ScoringMethod = Literal["direct", "sampled"]
+VisitCodec = Literal["int8", "float32"]
 
 MAX_STALENESS = 8
 MAX_PERIOD = 1024
@@ -165,6 +166,10 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     probe_sample_budget: Annotated[int, Meta(ge=64, le=1 << 17)] = 512
     # Whether training pauses once the held-out losses no longer improve; see accounting/convergence.py.
     pause_on_convergence: bool = True
+    # Of the weights and the gradient in a visit to a node that is not protected. "float32" is lossless, so a
+    # step then equals centralized training. It is off because it moves four times the bytes for the same
+    # progress per step; see journal/rounded-visits.md.
+    visit_codec: VisitCodec = "int8"
 
     def __post_init__(self) -> None:
         if self.max_quota is not None and self.min_quota > self.max_quota:

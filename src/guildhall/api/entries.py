@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.control import Member
 from guildhall.accounting.entries import Entries, Reason, Status
+from guildhall.formats.entries import Codec
 from guildhall.schemas import Entry, Visit
 
 # A chunk takes about 0.2 ms.
@@ -16,6 +17,7 @@ ENTRIES_PER_CHUNK = 50
 
 _STATUS_NAMES = {status.value: status.name.lower() for status in Status}
 _REASON_NAMES = {reason.value: reason.name.lower() for reason in Reason if reason != Reason.NONE}
+_CODEC_NAMES = {codec.value: codec.name.lower() for codec in Codec}
 _VERDICT_COLUMNS = [
     "status",
     "reason",
@@ -38,6 +40,7 @@ _PATH_COLUMNS = [
     "is_protected",
     "has_noise",
     "noise_nonce",
+    "codec",
 ]
 
 
@@ -104,6 +107,7 @@ def _describe_path(
     is_protected: int,
     has_noise: int,
     noise_nonce: NDArray[np.uint8],
+    codec: int,
 ) -> tuple[Visit, ...]:
     if sample_count == 0:
         return ()
@@ -119,5 +123,6 @@ def _describe_path(
         exclusion_version=exclusion_version or None,
         is_protected=bool(is_protected),
         noise_nonce=noise_nonce.tobytes().hex() if has_noise else None,
+        codec=_CODEC_NAMES[codec],
     )
     return (visit,)

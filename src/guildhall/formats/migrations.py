@@ -22,8 +22,12 @@ class Migration:
             fields.pop(name, None)
 
 
+# Visits were lossless up to release 0.4.0.
+VERSION_4_POLICY_MIGRATION = Migration(added={"visit_codec": "float32"})
 # Only a decision of the operator paused training in release 0.2.0.
-VERSION_2_POLICY_MIGRATION = Migration(added={"pause_on_convergence": False})
+VERSION_2_POLICY_MIGRATION = Migration(
+    added={"pause_on_convergence": False, **VERSION_4_POLICY_MIGRATION.added}
+)
 # Lists every new field of TrainingPolicy, whose own defaults are those of a new cooperative.
 POLICY_MIGRATION = Migration(
     added={
@@ -56,7 +60,9 @@ def migrate_policy(owner: Fields, version: int) -> None:
     if "policy" not in owner:
         return
     policy = owner["policy"]
-    if version == 2:
+    if version in (3, 4):
+        VERSION_4_POLICY_MIGRATION.migrate_fields(policy)
+    elif version == 2:
         VERSION_2_POLICY_MIGRATION.migrate_fields(policy)
     elif version == 1:
         POLICY_MIGRATION.migrate_fields(policy)

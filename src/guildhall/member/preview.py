@@ -95,7 +95,7 @@ def preview_draft(
             verdict = PASSED
             if len(batch):
                 update = recomputer.recompute_update(state, batch, _choose_noise_seed(recomputer, entry))
-                verdict = recomputer.evaluate_rules(state, update, draft.rules, batch, totals)
+                verdict = recomputer.evaluate_rules(state, update.values, draft.rules, batch, totals)
             totals = advance_member_totals(totals, draft.rules, verdict.skill_gains)
             preview.record_verdict(entry, verdict, len(batch))
     return preview

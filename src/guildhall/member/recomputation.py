@@ -2,12 +2,16 @@
 
 import functools
 from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
 
 from guildhall import schemas
 from guildhall.accounting.noise_floor import count_floor_samples
 from guildhall.accounting.profiles import Rule, get_skill_names
 from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.client import Client
+from guildhall.codecs.visits import derive_weights_seed
 from guildhall.config import AgentConfig
 from guildhall.data.batch import Batch, decode_batch
 from guildhall.data.file_dataset import FileDataset
@@ -20,10 +24,10 @@ from guildhall.learning.exclusion import count_tasks, list_excluded_tasks, omit_
 from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.planner import derive_permutation_seed, derive_visit_seed, get_sample_indexes
 from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe
-from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import UpdateBuilder, compute_scale
 from guildhall.learning.verdict import Verdict
 from guildhall.member.node_data import find_recorded_dataset
+from guildhall.member.rounded_visits import repeat_visit
 from guildhall.member.step_state import StepState
 from guildhall.models.code_identity import find_code_mismatch
 from guildhall.models.factory import build_stored_model
@@ -34,6 +38,17 @@ from guildhall.protection.noise_keys import (
     read_noise_key,
 )
 from guildhall.protection.updates import UpdateNoise, create_update
+
+# In units of an 8-bit gradient: by how much float32 results differ between processors.
+BOUNDARY_MARGIN = 2.0**-11
+
+
+class RecomputedUpdate(NamedTuple):
+    values: Vector
+    # The same, with the lower or the higher level for each element that is on a rounding boundary. The node's
+    # processor may have given either.
+    rounded_down: Vector
+    rounded_up: Vector
 
 
 class MissingNodeError(InvalidInputError):
@@ -92,12 +107,14 @@ class UpdateRecomputer:
             f"use the key that node_id={visit.node_id!r} had at that step"
         )
 
-    def recompute_update(self, state: StepState, batch: Batch, noise_seed: bytes | None) -> Vector:
+    def recompute_update(self, state: StepState, batch: Batch, noise_seed: bytes | None) -> RecomputedUpdate:
         step = state.step
         policy = state.inputs.policy
         seed_version = step.step if step.format_version == 1 else state.traversed_version
         dropout_seed = derive_visit_seed(self.manifest.seed, seed_version, state.inputs.member.index)
-        update = run_visit(self._model, state.traversed_weights, batch, dropout_seed)
+        seeds = derive_weights_seed(self.manifest.seed, step.step), dropout_seed
+        biases = 0.0, -BOUNDARY_MARGIN, BOUNDARY_MARGIN
+        updates = repeat_visit(self._model, state.traversed_weights, batch, state.codec, *seeds, biases)
         scale = compute_scale(policy, state.second_moment)
         noise = None
         if noise_seed:
@@ -107,8 +124,25 @@ class UpdateRecomputer:
             key = StepKey(step.epoch, step.step)
             noise = UpdateNoise(noise_seed, key, state.inputs.member.index, floor_count)
         builder = UpdateBuilder(scale, policy, step.learning_rate, step.batch_size)
-        create_update(builder, update, len(batch), state.discount, noise, unit=state.unit)
-        return update
+        for update in updates:
+            create_update(builder, update, len(batch), state.discount, noise, unit=state.unit)
+        return RecomputedUpdate(*updates * (len(biases) // len(updates)))
+
+    def list_other_roundings(
+        self, state: StepState, update: RecomputedUpdate, rules: Sequence[Rule]
+    ) -> list[Vector]:
+        """Return the roundings of update that give the least and the greatest measurement of each rule."""
+        if not (differences := update.rounded_up - update.rounded_down).any():
+            return []
+        directions = [update.values] + [
+            evaluate_probe(self._get_evaluator(skill), state.parent_weights).gradient
+            for skill in get_skill_names(rules)
+        ]
+        return [
+            np.where(sign * direction * differences > 0, update.rounded_up, update.rounded_down)
+            for direction in directions
+            for sign in (1, -1)
+        ]
 
     def evaluate_rules(
         self,

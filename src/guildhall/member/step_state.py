@@ -7,7 +7,8 @@ from dataclasses import dataclass
 
 from guildhall.accounting.records import compute_sha256
 from guildhall.client import Client
-from guildhall.errors import IntegrityError
+from guildhall.errors import IntegrityError, UnsupportedFormatError
+from guildhall.formats.entries import Codec
 from guildhall.formats.weights import Vector, decode_checkpoint, decode_weights
 from guildhall.protection.shares import compute_unit
 from guildhall.schemas import Entry, Step, StepInputs
@@ -26,6 +27,7 @@ class StepState:
     traversed_weights: Vector
     second_moment: Vector
     discount: int
+    codec: Codec
     # The fixed-point unit of a protected update, or 0.
     unit: float = 0.0
 
@@ -42,6 +44,7 @@ def download_step_state(client: Client, entry: Entry) -> StepState:
         second_moment=decode_checkpoint(client.download_optimizer_state(entry.step)).second_moment,
         step=step,
         discount=entry.discount,
+        codec=_get_codec(entry),
         unit=compute_unit(step.learning_rate, step.batch_size) if entry.path[0].is_protected else 0.0,
         inputs=client.get_step_inputs(entry.member_id, entry.step),
     )
@@ -58,6 +61,14 @@ def prefetch_step_states(
             if len(pending) > PREFETCH_STEP_COUNT:
                 yield pending.popleft()
         yield from pending
+
+
+def _get_codec(entry: Entry) -> Codec:
+    if (name := entry.path[0].codec).upper() not in Codec.__members__:
+        raise UnsupportedFormatError(
+            f"the entry of step={entry.step} has codec={name!r}, which this release does not know; upgrade it"
+        )
+    return Codec[name.upper()]
 
 
 def _download_weights(client: Client, version: int) -> Vector:

@@ -17,7 +17,7 @@ from guildhall.errors import NotFoundError
 from guildhall.formats.weights import Vector
 from guildhall.learning.verdict import Verdict
 from guildhall.member.checks import Check, create_check
-from guildhall.member.recomputation import UpdateRecomputer
+from guildhall.member.recomputation import RecomputedUpdate, UpdateRecomputer
 from guildhall.member.step_state import StepState, download_step_state
 from guildhall.protection.noise_keys import NoiseKeyError
 from guildhall.schemas import Entry
@@ -88,11 +88,17 @@ def _check_update(
         update = recomputer.recompute_update(state, batch, recomputer.derive_noise_seed(entry))
     except NoiseKeyError as error:
         return [Check("noise", "failed", str(error))]
-    verdict = _recompute_verdict(
-        entry,
-        rules,
-        lambda each: recomputer.evaluate_rules(state, update, each, batch, state.inputs.skill_totals),
-    )
+
+    def recompute_verdict(values: Vector) -> Verdict:
+        totals = state.inputs.skill_totals
+        return _recompute_verdict(
+            entry, rules, lambda each: recomputer.evaluate_rules(state, values, each, batch, totals)
+        )
+
+    verdict = recompute_verdict(update.values)
+    if _check_verdict(entry, verdict).status != "ok":
+        others = map(recompute_verdict, recomputer.list_other_roundings(state, update, rules))
+        verdict = next((each for each in others if _check_verdict(entry, each).status == "ok"), verdict)
     checks = [
         Check("data", "ok", f"{len(batch)} samples of node_id={visit.node_id}, which is unchanged"),
         _check_verdict(entry, verdict),
@@ -150,12 +156,15 @@ def _check_verdict(entry: Entry, verdict: Verdict) -> Check:
     return create_check("verdict", is_close, detail)
 
 
-def _check_fingerprint(entry: Entry, update: Vector, seed: int, unit: float) -> Check:
-    fingerprint = Fingerprinter(seed, len(update)).compute_fingerprint(update).tolist()
+def _check_fingerprint(entry: Entry, update: RecomputedUpdate, seed: int, unit: float) -> Check:
+    values = update.values
+    fingerprint = Fingerprinter(seed, len(values)).compute_fingerprint(values).tolist()
     if entry.fingerprint is None or len(entry.fingerprint) != len(fingerprint):
         return Check("fingerprint", "failed", f"the applied entry has fingerprint={entry.fingerprint}")
     distance = math.dist(fingerprint, entry.fingerprint)
     # In fixed point, that rounding moves a few elements by a whole unit.
-    tolerance = RELATIVE_TOLERANCE * float(np.linalg.norm(update)) + unit * math.sqrt(len(update)) / 4
+    tolerance = RELATIVE_TOLERANCE * float(np.linalg.norm(values)) + unit * math.sqrt(len(values)) / 4
+    # The elements on a rounding boundary have random signs in the fingerprint, and few of them differ.
+    tolerance += 2 * float(np.linalg.norm(update.rounded_up - update.rounded_down))
     detail = f"recorded and recomputed differ by distance={distance:.3g}; tolerance={tolerance:.3g}"
     return create_check("fingerprint", distance <= tolerance, detail)

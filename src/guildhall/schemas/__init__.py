@@ -257,6 +257,9 @@ class Visit(Struct, frozen=True, kw_only=True):
     is_protected: bool = False
     # Hexadecimal, or null for a node without noise. The node's noise key derives the noise from it.
     noise_nonce: str | None = None
+    # How the tensors were rounded: float32 (not at all, or as 32-bit shares), int8_split, int8_local or
+    # int16_shares.
+    codec: str = "float32"
 
 
 class Entry(Struct, frozen=True, kw_only=True):

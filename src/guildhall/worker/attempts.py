@@ -6,7 +6,9 @@ from typing import Any, ClassVar
 
 from guildhall.accounting.control import Member, Node
 from guildhall.accounting.enforced_profiles import ClaimedProfile
+from guildhall.accounting.manifest import VisitCodec
 from guildhall.config import Disclosure
+from guildhall.formats.entries import Codec
 from guildhall.formats.wire.agent_messages import (
     ConsentingReply,
     ForwardReply,
@@ -75,6 +77,8 @@ class _Attempt:
 class ConsentingAttempt(_Attempt):
     """The worker runs the trunk on reply, and builds the update. Each field is unset until it is known."""
 
+    # That of the request.
+    codec: VisitCodec = "float32"
     reply: ConsentingReply = field(init=False)
     # The driver's result of the TrunkJob.
     trunk_result: Any = field(init=False)
@@ -106,6 +110,12 @@ class ShareAttempt(_Attempt):
 
 
 Attempt = SplitAttempt | LocalAttempt | ShareAttempt
+
+
+def get_entry_codec(attempt: Attempt) -> Codec:
+    if isinstance(attempt, ShareAttempt) or attempt.codec == "float32":
+        return Codec.FLOAT32
+    return Codec.INT8_LOCAL if isinstance(attempt, LocalAttempt) else Codec.INT8_SPLIT
 
 
 def choose_attempt_type(request: VisitRequest, hello: Hello) -> type[Attempt]:

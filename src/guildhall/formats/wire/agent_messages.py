@@ -15,7 +15,7 @@ from msgspec import Meta, Struct
 
 from guildhall.accounting.enforced_profiles import ClaimedProfile
 from guildhall.accounting.events import SampleCount
-from guildhall.accounting.manifest import ReferenceOutput
+from guildhall.accounting.manifest import ReferenceOutput, VisitCodec
 from guildhall.accounting.profiles import MAX_RULE_COUNT
 from guildhall.config import Disclosure, Endpoint, MemberCount, Region
 from guildhall.formats.entries import NOISE_NONCE_BYTES
@@ -31,7 +31,7 @@ Digest = Annotated[str, Meta(max_length=128, pattern=r"^[0-9A-Za-z:._-]*\Z")]
 # A finite duration or monotonic time.
 Seconds = Annotated[float, Meta(ge=0, le=1e12)]
 Pem = Annotated[str, Meta(max_length=4096)]
-SealedSeed = Annotated[bytes, Meta(max_length=128)]
+SealedSeed = Annotated[bytes, Meta(max_length=256)]
 NoiseNonce = Annotated[bytes, Meta(min_length=NOISE_NONCE_BYTES, max_length=NOISE_NONCE_BYTES)]
 # The ranges of the entry columns measurement and skill_gains.
 Measurement = Annotated[float, Meta(ge=-3e38, le=3e38)]
@@ -208,12 +208,15 @@ class FirstRequest(Message, frozen=True):
 class ForwardRequest(FirstRequest, frozen=True):
     # The encoder's.
     weights: memoryview
+    # Of weights, and of the gradient that ends the visit.
+    codec: VisitCodec = "float32"
 
 
 class LocalRequest(FirstRequest, frozen=True):
     """The node computes the cut gradient itself, from the whole parameter vector."""
 
     weights: memoryview
+    codec: VisitCodec = "float32"
 
 
 class EvaluatedProbe(Struct, frozen=True):

@@ -37,6 +37,7 @@ from guildhall.testing.checks.reference_entries import (
     resolve_near_ties,
 )
 from guildhall.testing.checks.reference_noise import NoiseChecker
+from guildhall.testing.checks.reference_rounding import subtract_alternatives
 from guildhall.testing.checks.reference_training import (
     OptimizerStep,
     Vector64,
@@ -259,7 +260,8 @@ def compute_residual(
     # The supplementary noise is computed in float32, and added to the updates in it.
     tolerance += SUPPLEMENT_RELATIVE_TOLERANCE * np.linalg.norm(inputs.supplementary_noise)
     change = sum((chunk.applied_sum for chunk in chunks), inputs.supplementary_noise)
-    return next_weights - inputs.weights - change, float(tolerance)
+    alternatives = [each for chunk in chunks for each in chunk.alternatives]
+    return subtract_alternatives(next_weights - inputs.weights - change, alternatives), float(tolerance)
 
 
 def create_step_inputs(

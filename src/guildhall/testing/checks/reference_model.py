@@ -2,6 +2,7 @@
 
 import copy
 import functools
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -39,6 +40,9 @@ class ReferenceModel:
             for name in sorted(named_parameters)
             if named_parameters[name].requires_grad
         ]
+        self._encoder_size = sum(
+            each.numel() for each in self._module.encoder.parameters() if each.requires_grad
+        )
         self._label_counts = [len(task.labels) or spec.vocabulary_size for task in spec.tasks]
         self._first_columns = torch.tensor([0, *self._label_counts]).cumsum(dim=0)
 
@@ -74,28 +78,45 @@ class ReferenceModel:
         self._load_weights(weights)
         return self._run_backward(self._run_forward(batch, dropout_seed).sum())
 
-    def list_visit_gradients(self, weights: Vector64, batch: Batch, dropout_seed: int) -> list[Vector64]:
-        """Return compute_visit_gradient, followed by its value for each other outcome of one near-tie."""
-        with NearTieMode() as mode:
-            gradient = self.compute_visit_gradient(weights, batch, dropout_seed)
-        gradients = [gradient]
-        for near_tie in mode.near_ties:
-            with NearTieMode(near_tie):
-                other_gradient = self.compute_visit_gradient(weights, batch, dropout_seed)
-            # If both values round to the same float32, amax divides the gradient evenly.
-            gradients += [other_gradient, (gradient + other_gradient) / 2]
-        return gradients
+    def compute_gradient_parts(
+        self, weights: Vector64, node_weights: Vector64, batch: Batch, dropout_seed: int, is_local: bool
+    ) -> Vector64:
+        """Return the node's and the worker's part of a visit's gradient, as two rows.
+
+        The node has node_weights, and the worker runs the trunk on its activations at weights.
+        """
+        if is_local:
+            node_part = self.compute_visit_gradient(node_weights, batch, dropout_seed)
+            if self._spec.masked_task_index in batch.tasks:
+                return np.stack([node_part, np.zeros_like(weights)])
+        self._load_weights(node_weights)
+        with torch.no_grad():
+            cut = self._run_encoder(batch, dropout_seed).clone().requires_grad_()
+        self._load_weights(weights)
+        loss = self._run_forward(batch, dropout_seed, cut.clone()).sum()
+        (cut_gradient,) = torch.autograd.grad(loss, cut, retain_graph=True)
+        worker_part = self._run_backward(loss)
+        if is_local:
+            node_part[self._encoder_size :] = worker_part[: self._encoder_size] = 0
+        else:
+            self._load_weights(node_weights)
+            node_part = self._run_backward((self._run_encoder(batch, dropout_seed) * cut_gradient).sum())
+        return np.stack([node_part, worker_part])
 
     def _run_backward(self, loss: torch.Tensor) -> Vector64:
+        if not loss.requires_grad:
+            return np.zeros(sum(parameter.numel() for parameter in self._parameters))
         gradients = torch.autograd.grad(loss, self._parameters, materialize_grads=True)
         return torch.cat([gradient.flatten() for gradient in gradients]).numpy()
 
     def _load_weights(self, weights: Vector64) -> None:
         torch.nn.utils.vector_to_parameters(torch.tensor(weights, dtype=torch.float64), self._parameters)
 
-    def _run_forward(self, batch: Batch, dropout_seed: int | None) -> torch.Tensor:
+    def _run_forward(
+        self, batch: Batch, dropout_seed: int | None, activations: torch.Tensor | None = None
+    ) -> torch.Tensor:
         tasks, labels = (torch.tensor(column, dtype=torch.int64) for column in (batch.tasks, batch.labels))
-        log_probabilities = self._compute_log_probabilities(batch, dropout_seed)
+        log_probabilities = self._compute_log_probabilities(batch, dropout_seed, activations)
         losses = -log_probabilities[torch.arange(len(batch)), self._first_columns[tasks] + labels]
         if dropout_seed is None or not (smoothing := self._spec.label_smoothing):
             return losses
@@ -104,8 +125,18 @@ class ReferenceModel:
         )
         return (1 - smoothing) * losses - smoothing * task_means[tasks, torch.arange(len(batch))]
 
-    def _compute_log_probabilities(self, batch: Batch, dropout_seed: int | None) -> torch.Tensor:
+    def _compute_log_probabilities(
+        self, batch: Batch, dropout_seed: int | None, activations: torch.Tensor | None = None
+    ) -> torch.Tensor:
         """dropout_seed seeds the encoder and, plus 1, the trunk. None selects evaluation mode."""
+        if activations is None:
+            activations = self._run_encoder(batch, dropout_seed)
+        torch.default_generator.manual_seed((dropout_seed or 0) + 1)
+        with Float64Mode():
+            task_logits = self._module.trunk(activations).split(self._label_counts, dim=1)
+        return torch.cat([logits.log_softmax(dim=1) for logits in task_logits], dim=1)
+
+    def _run_encoder(self, batch: Batch, dropout_seed: int | None) -> torch.Tensor:
         tokens, lengths = (
             torch.tensor(column, dtype=torch.int64) for column in (batch.tokens, batch.lengths)
         )
@@ -113,10 +144,21 @@ class ReferenceModel:
         self._module.train(dropout_seed is not None)
         torch.default_generator.manual_seed(dropout_seed or 0)
         with Float64Mode():
-            activations = self._module.encoder(tokens, None if mask.all() else mask)
-            torch.default_generator.manual_seed((dropout_seed or 0) + 1)
-            task_logits = self._module.trunk(activations).split(self._label_counts, dim=1)
-        return torch.cat([logits.log_softmax(dim=1) for logits in task_logits], dim=1)
+            activations: torch.Tensor = self._module.encoder(tokens, None if mask.all() else mask)
+        return activations
+
+
+def list_near_tie_outcomes(compute_gradient: Callable[[], Vector64]) -> list[Vector64]:
+    """Return compute_gradient(), followed by its value for each other outcome of one near-tie."""
+    with NearTieMode() as mode:
+        gradient = compute_gradient()
+    gradients = [gradient]
+    for near_tie in mode.near_ties:
+        with NearTieMode(near_tie):
+            other_gradient = compute_gradient()
+        # If both values round to the same float32, amax divides the gradient evenly.
+        gradients += [other_gradient, (gradient + other_gradient) / 2]
+    return gradients
 
 
 def list_chunks(batch: Batch) -> list[slice]:

@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 from fractions import Fraction
 
+import numpy as np
+
 from guildhall.accounting.balances import Balances
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import decode_entries
@@ -71,10 +73,13 @@ class SafetyChecker:
 
     def record_model(self, weights: Vector) -> None:
         self._shared_models.add(_identify_model(weights))
+        # The first bytes of its 8-bit encoding.
+        self._shared_models.add((abs(weights[:FEATURE_COUNT]).max() / np.float32(126.5)).tobytes())
 
     def check_request(self, request: ForwardRequest | LocalRequest | ShareRequest) -> None:
         """Anything but a model, such as the content of a reused slot, could be another member's update."""
-        if request.weights.tobytes()[: 4 * FEATURE_COUNT] not in self._shared_models:
+        is_rounded = not isinstance(request, ShareRequest) and request.codec == "int8"
+        if request.weights.tobytes()[: 4 if is_rounded else 4 * FEATURE_COUNT] not in self._shared_models:
             raise ViolationError(f"node_index={request.node_index} received weights that are not a model's")
         is_split = isinstance(request, ForwardRequest)
         self.occurrences[Occurrence.SPLIT_VISIT if is_split else Occurrence.LOCAL_VISIT] += 1

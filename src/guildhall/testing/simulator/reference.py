@@ -35,6 +35,7 @@ from guildhall.testing.simulator import model
 from guildhall.testing.simulator.loop import ViolationError
 from guildhall.testing.simulator.model import Floats
 from guildhall.testing.simulator.occurrences import Occurrence, Occurrences
+from guildhall.testing.simulator.rounding import compute_visit_gradient
 
 # The cluster computes in float32 and the reference in float64. One member's update is about 1e-3.
 WEIGHT_TOLERANCE = 5e-7
@@ -222,7 +223,7 @@ class StepReplay:
         return samples[rows]
 
     def _compute_update(self, record: StepRecord, entry: np.void, samples: Batch) -> Floats:
-        gradient = model.compute_gradients(self._weights, samples).sum(axis=0)
+        gradient = compute_visit_gradient(self._weights, samples, record.step, entry)
         optimizer = self._create_optimizer()
         floor_count = count_floor_samples(model.SPEC, record, entry)
         update = optimizer.compute_update(

@@ -75,13 +75,13 @@ class ReplyFaults:
         return generator.choice(replies)
 
     def _corrupt_reply(self, reply: LocalReply | BackwardReply) -> Message:
-        """With probability invalid_reply_fraction, make the gradient non-finite or one element short."""
+        """With probability invalid_reply_fraction, make the gradient non-finite or too short."""
         generator = self._workload.create_generator("invalid", self._node_id, reply.visit.identity.step)
         if generator.random() >= self._cohort.invalid_reply_fraction:
             return reply
-        first_elements = np.array(generator.choice([[np.nan], [np.inf], []]), np.float32)
-        gradient = np.concatenate([first_elements, np.frombuffer(reply.gradient, np.float32)[1:]])
-        return replace(reply, gradient=gradient.data)
+        # In either codec, the first bytes are a float32.
+        prefix = np.array(generator.choice([[np.nan], [np.inf], []]), np.float32).tobytes()
+        return replace(reply, gradient=memoryview(prefix + bytes(reply.gradient)[4:]))
 
 
 def run_workload_agent(config_path: Path) -> None:

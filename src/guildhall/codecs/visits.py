@@ -1,0 +1,42 @@
+"""Chooses the encodings and the rounding seeds of a visit to a node that is not protected."""
+
+import bisect
+import itertools
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from guildhall.accounting.manifest import VisitCodec
+from guildhall.codecs.float32 import Float32Codec
+from guildhall.codecs.int8 import Int8Codec
+from guildhall.data.hashing import derive_seed
+
+VectorCodec = Float32Codec | Int8Codec
+
+
+class ParameterCodecs(NamedTuple):
+    """For the encoder's weights or gradient, and for the whole model's. Both round the encoder alike."""
+
+    encoder: VectorCodec
+    model: VectorCodec
+
+
+def create_parameter_codecs(
+    shapes: Iterable[tuple[int, ...]], encoder_size: int
+) -> dict[VisitCodec, ParameterCodecs]:
+    """shapes are in the order of the parameter vector. The encoder has its first encoder_size elements."""
+    lengths = list(map(math.prod, shapes))
+    encoder_lengths = lengths[: bisect.bisect(list(itertools.accumulate(lengths)), encoder_size)]
+    return {
+        "float32": ParameterCodecs(Float32Codec(encoder_size), Float32Codec(sum(lengths))),
+        "int8": ParameterCodecs(Int8Codec(encoder_lengths), Int8Codec(lengths)),
+    }
+
+
+def derive_weights_seed(manifest_seed: int, step: int) -> int:
+    """All nodes of a step receive the same weights, so a worker rounds them once."""
+    return derive_seed("rounded-weights", manifest_seed, step)
+
+
+def derive_gradient_seed(dropout_seed: int) -> int:
+    return derive_seed("rounded-gradient", dropout_seed)

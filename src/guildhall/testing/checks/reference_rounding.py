@@ -1,0 +1,105 @@
+"""The 8-bit rounding of docs/traversal-learning.md, written without guildhall.codecs.
+
+Rounding is discontinuous. An element of a float64 gradient that is within float32 error of a boundary may
+correctly have either level, so the checks accept both for it, and for no other element.
+"""
+
+import hashlib
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting.profiles import MaxSkillLoss, MaxUpdateNorm, Rule, SkillRule
+from guildhall.testing.checks.reference_training import Baseline, Vector64
+
+BLOCK_LENGTH = 64
+# The float32 error of a gradient's element, relative to the largest element of its block.
+BOUNDARY_MARGIN = 2.0**-19
+
+
+class Alternatives(NamedTuple):
+    """The elements of a vector that are on a rounding boundary, and by how much their other level differs."""
+
+    indexes: NDArray[np.int64] = np.zeros(0, np.int64)
+    differences: Vector64 = np.zeros(0)
+
+    def reduce_error(self, error: float, direction: Vector64) -> float:
+        """Return what these elements cannot explain of error, an excess over the product with direction."""
+        terms = direction[self.indexes] * self.differences
+        return error - float(np.clip(error, terms[terms < 0].sum(), terms[terms > 0].sum()))
+
+    def reduce_excess(
+        self, excess: float, rule: Rule, update: Vector64, get_probe: Callable[[str], Baseline]
+    ) -> float:
+        """Like reduce_error, for a result of measure_excess."""
+        if isinstance(rule, SkillRule):
+            gradient = get_probe(rule.skill).gradient
+            return self.reduce_error(excess, -gradient if isinstance(rule, MaxSkillLoss) else gradient)
+        if isinstance(rule, MaxUpdateNorm):
+            return self.reduce_error(excess, -update / (np.linalg.norm(update) or 1))
+        return excess
+
+
+def convert_rounded_gradient(
+    gradient: Vector64, alternatives: Alternatives, compute_update: Callable[[Vector64], Vector64]
+) -> tuple[Vector64, Alternatives]:
+    """Return compute_update(gradient), and its alternatives."""
+    indexes, update, other_gradient = alternatives.indexes, compute_update(gradient), gradient.copy()
+    if not len(indexes):
+        return update, alternatives
+    other_gradient[indexes] += alternatives.differences
+    return update, Alternatives(indexes, (compute_update(other_gradient) - update)[indexes])
+
+
+def subtract_alternatives(residual: Vector64, alternatives: Sequence[Alternatives]) -> Vector64:
+    """Return residual, an error of a sum of vectors, after choosing the other levels that reduce it."""
+    indexes, differences = map(np.concatenate, zip(Alternatives(), *alternatives, strict=True))
+    residual = residual.copy()
+    while True:
+        errors = np.abs(residual[indexes] - differences)
+        order = np.lexsort((errors, indexes))
+        best = order[np.unique(indexes[order], return_index=True)[1]]
+        chosen = best[errors[best] < np.abs(residual[indexes[best]])]
+        if not len(chosen):
+            return residual
+        residual[indexes[chosen]] -= differences[chosen]
+        indexes, differences = np.delete(indexes, chosen), np.delete(differences, chosen)
+
+
+def round_weights(
+    weights: Vector64, tensor_lengths: Iterable[int], manifest_seed: int, step: int
+) -> Vector64:
+    """The stored weights are float32, so this is exactly what the nodes of step receive."""
+    seed = _derive_seed(f"rounded-weights/{manifest_seed}/{step}")
+    return _round_vector(weights.astype(np.float32), tensor_lengths, seed)[0]
+
+
+def round_gradient(
+    gradient: NDArray[Any], tensor_lengths: Iterable[int], dropout_seed: int
+) -> tuple[Vector64, Alternatives]:
+    """gradient may end before the last tensor. Its dtype is the precision of the arithmetic."""
+    return _round_vector(gradient, tensor_lengths, _derive_seed(f"rounded-gradient/{dropout_seed}"))
+
+
+def _derive_seed(text: str) -> int:
+    return int.from_bytes(hashlib.blake2b(text.encode(), digest_size=8).digest(), "little") >> 1
+
+
+def _round_vector(
+    values: NDArray[Any], tensor_lengths: Iterable[int], seed: int
+) -> tuple[Vector64, Alternatives]:
+    starts = np.flatnonzero(
+        np.concatenate([np.arange(length) % BLOCK_LENGTH == 0 for length in tensor_lengths])
+    )
+    starts = starts[starts < len(values)]
+    magnitudes = np.maximum.reduceat(np.abs(values), starts).repeat(np.diff(starts, append=len(values)))
+    units = np.maximum(magnitudes, np.float32(1e-30)) / np.float32(126.5)
+    bits = (np.arange(len(values), dtype=np.uint32) + np.uint32(seed % 2**32)) * np.uint32(0x9E3779B1)
+    bits = (bits ^ (bits >> 15)) * np.uint32(0x6A09E667)
+    positions = values * (1 / units) + ((bits // 2**16 + 0.5) / 2**16).astype(values.dtype)
+    levels, nearest = np.floor(positions), np.rint(positions)
+    indexes = np.flatnonzero((np.abs(positions - nearest) < 126.5 * BOUNDARY_MARGIN) & (values != 0))
+    differences = np.where(levels == nearest, -units, units)[indexes].astype(np.float64)
+    return (levels * units).astype(np.float64), Alternatives(indexes, differences)

@@ -1,0 +1,31 @@
+"""The reference for the gradient of a simulated visit, with the rounding that its entry records."""
+
+import numpy as np
+
+from guildhall.data.batch import Batch
+from guildhall.formats.entries import Codec
+from guildhall.learning.planner import derive_visit_seed
+from guildhall.testing.checks.reference_rounding import round_gradient, round_weights
+from guildhall.testing.simulator import model
+from guildhall.testing.simulator.model import FEATURE_COUNT, Floats
+
+_TENSOR_LENGTHS = FEATURE_COUNT, FEATURE_COUNT
+
+
+def compute_visit_gradient(weights: Floats, samples: Batch, step: int, entry: np.void) -> Floats:
+    """SimulatedBackend computes in float64 between float32 tensors, so this finds the exact 8-bit levels."""
+    if entry["codec"] not in (Codec.INT8_SPLIT, Codec.INT8_LOCAL):
+        return np.asarray(model.compute_gradients(weights, samples).sum(axis=0))
+    features, trunk = model.get_features(samples), weights[FEATURE_COUNT:]
+    node_encoder, node_trunk = round_weights(weights, _TENSOR_LENGTHS, model.SEED, step).reshape(2, -1)
+    activations = (features * node_encoder).astype(np.float32)
+
+    def compute_errors(trunk: Floats) -> Floats:
+        return np.asarray(1 / (1 + np.exp(-activations @ trunk)) - samples.labels)
+
+    cut_trunk = node_trunk if entry["codec"] == Codec.INT8_LOCAL else trunk
+    cut_gradient = np.outer(compute_errors(cut_trunk), cut_trunk).astype(np.float32)
+    encoder_gradient = (cut_gradient * features).sum(axis=0).astype(np.float32)
+    seed = derive_visit_seed(model.SEED, step, int(entry["member_index"]))
+    encoder_part, _ = round_gradient(encoder_gradient, _TENSOR_LENGTHS, seed)
+    return np.concatenate([encoder_part, compute_errors(trunk) @ activations])
