@@ -6,7 +6,8 @@ import json
 import re
 import ssl
 import threading
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from unittest.mock import Mock
 
 import pytest
@@ -18,8 +19,10 @@ from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, U
 from guildhall.schemas import ProfileReceipt
 from guildhall.schemas.bulk_requests import BULK_OPERATIONS
 from guildhall.schemas.ordered_writes import TICKET_HEADER
-from guildhall.schemas.problems import SupersededError
+from guildhall.schemas.problems import HEALTH_PATH, SupersededError
+from guildhall.transport import http
 from tests.support.certificates import CertificateFactory
+from tests.support.waiting import wait_until
 
 RECEIPT = {"version": 1, "effective_step": 7}
 
@@ -32,6 +35,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         outcome = outcomes[min(len(bodies), len(outcomes) - 1)]
         bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
         self.server.tickets.append(self.headers.get(TICKET_HEADER))
+        self.server.may_respond.wait()
         status = {"truncated": 200, "proxy": 429}.get(outcome, outcome)
         problem = {"title": "Error", "status": status, "detail": f"scripted {status}"}
         data = b"<html>" if outcome == "proxy" else json.dumps(RECEIPT if status == 200 else problem).encode()
@@ -41,7 +45,13 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         self.wfile.write(data[:5] if outcome == "truncated" else data)
 
     def do_GET(self):
-        self.do_PUT()
+        if self.path != HEALTH_PATH:
+            self.do_PUT()
+            return
+        self.server.health_check_count += 1
+        self.server.may_report_health.wait()
+        self.send_response(200)
+        self.end_headers()
 
     def do_POST(self):
         """Issue a ticket that counts the earlier attempts."""
@@ -56,15 +66,21 @@ def certificates(tmp_path):
 
 
 @pytest.fixture
-def start_server(certificates):
+def start_server(certificates, monkeypatch):
+    monkeypatch.setattr(http, "STALL_SECONDS", 60)
     tls, context = certificates.create_service_tls("api-0", "api"), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(tls.certificate_file, tls.key_file)
 
     def start_scripted_server(*outcomes):
-        server = stack.enter_context(HTTPServer(("127.0.0.1", 0), ScriptedHandler))
+        server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler))
         server.socket = context.wrap_socket(server.socket, server_side=True)
         server.outcomes, server.request_bodies, server.tickets = outcomes, [], []
         server.url = f"https://127.0.0.1:{server.server_port}"
+        server.health_check_count = 0
+        server.may_respond, server.may_report_health = threading.Event(), threading.Event()
+        for event in (server.may_respond, server.may_report_health):
+            event.set()
+            stack.callback(event.set)
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         stack.callback(server.shutdown)
         return server
@@ -86,6 +102,37 @@ def test_request_moves_to_the_next_server_and_stays_there(certificates, start_se
         receipts = [client.edit_profile("member-000", 0, []) for _ in range(2)]
     assert receipts == [ProfileReceipt(**RECEIPT)] * 2
     assert healthy.request_bodies == failing.request_bodies * 2
+
+
+def test_write_leaves_a_stalled_server_before_its_timeout_as_a_numbered_retry(
+    certificates, start_server, monkeypatch
+):
+    monkeypatch.setattr(http, "STALL_SECONDS", 0.1)
+    monkeypatch.setattr(http, "CONNECT_TIMEOUT_SECONDS", 3600)
+    monkeypatch.setattr("guildhall.client.REQUEST_TIMEOUT_SECONDS", 3600)
+    stalled, healthy = start_server(200), start_server(409)
+    stalled.may_respond.clear()
+    stalled.may_report_health.clear()
+    with create_client(certificates, [stalled, healthy], retry_seconds=0) as client:
+        monkeypatch.setattr(client, "create_ticket", lambda: Mock(ticket="7"))
+        with pytest.raises(ConflictError, match="scripted 409"):
+            client.set_paused(True)
+    wait_until(lambda: stalled.tickets, timeout_seconds=30)
+    assert (stalled.tickets, healthy.tickets) == (["7.1"], ["7.2"])
+
+
+def test_long_request_stays_on_a_server_that_answers_health_checks(certificates, start_server, monkeypatch):
+    monkeypatch.setattr(http, "STALL_SECONDS", 0.01)
+    monkeypatch.setattr(http, "WRITE_STALL_FACTOR", 6000)
+    monkeypatch.setattr("guildhall.client.REQUEST_TIMEOUT_SECONDS", 3600)
+    busy, idle = start_server(200), start_server(200)
+    busy.may_respond.clear()
+    with create_client(certificates, [busy, idle]) as client, ThreadPoolExecutor() as executor:
+        receipt = executor.submit(client.edit_profile, "member-000", 0, [])
+        wait_until(lambda: busy.health_check_count >= 3, timeout_seconds=30)
+        busy.may_respond.set()
+        assert receipt.result() == ProfileReceipt(**RECEIPT)
+    assert not idle.request_bodies
 
 
 def test_refusal_is_not_retried(certificates, start_server):

@@ -9,12 +9,11 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 from guildhall.accounting.events import TokenIssued
 from guildhall.api.access import authenticate_token, parse_bearer_token
 from guildhall.api.dashboard import is_dashboard_path
-from guildhall.api.openapi import HEALTH_PATH
 from guildhall.api.rate_limits import AddressLimiter
 from guildhall.api.responses import encode_error
 from guildhall.errors import RateLimitError
 from guildhall.ledger.control.metadata import LedgerView
-from guildhall.schemas.problems import AuthenticationError
+from guildhall.schemas.problems import HEALTH_PATH, AuthenticationError
 
 # Limits a connection to one refusal in this time. It exceeds the interval of ClusterMonitor's ledger reads.
 REFUSAL_DELAY_SECONDS = 1.0

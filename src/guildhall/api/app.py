@@ -12,7 +12,7 @@ from guildhall.api.context import Services
 from guildhall.api.dashboard import create_dashboard_routes
 from guildhall.api.dispatch import encode_unavailability, start_deadline
 from guildhall.api.node_renewal import create_renewal_route
-from guildhall.api.openapi import HEALTH_PATH, create_openapi_document
+from guildhall.api.openapi import create_openapi_document
 from guildhall.api.responses import encode_result, handle_error
 from guildhall.api.router import OtherRequestCharge, create_operation_route
 from guildhall.api.routes import (
@@ -31,6 +31,7 @@ from guildhall.api.routes import (
 )
 from guildhall.errors import UnavailableError
 from guildhall.schemas import ServerHealth
+from guildhall.schemas.problems import HEALTH_PATH
 
 GROUPS = [
     module.group

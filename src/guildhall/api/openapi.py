@@ -11,10 +11,9 @@ from guildhall.api.operations import Operation, OperationGroup
 from guildhall.api.responses import BINARY_MEDIA_TYPE, JSON_MEDIA_TYPE
 from guildhall.schemas import ServerHealth
 from guildhall.schemas.ordered_writes import TICKET_HEADER, is_ordered_write, requires_ticket
-from guildhall.schemas.problems import ERROR_TYPES_BY_STATUS, PROBLEM_MEDIA_TYPE, Problem
+from guildhall.schemas.problems import ERROR_TYPES_BY_STATUS, HEALTH_PATH, PROBLEM_MEDIA_TYPE, Problem
 
 JsonObject = dict[str, Any]
-HEALTH_PATH = "/healthz"
 HEALTH_DESCRIPTION = "Succeed if this server can give current answers. Needs no token; for load balancers."
 API_DESCRIPTION = (
     "Reads are linearizable on every server; one that has no current answer returns 503. "

@@ -4,6 +4,8 @@ from msgspec import Struct
 
 from guildhall import errors
 
+# Answers 200, or a problem if the server cannot read the ledger.
+HEALTH_PATH = "/healthz"
 PROBLEM_MEDIA_TYPE = "application/problem+json"
 # A download that fails after its status was sent sends this and a Problem before it closes the connection.
 STREAM_PROBLEM_PREFIX = b"\nGuildhall-Problem: "

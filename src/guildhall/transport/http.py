@@ -2,16 +2,18 @@
 
 import contextlib
 import ssl
+import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent import futures
 from pathlib import Path
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import httpx
 import msgspec
 
 from guildhall.errors import GuildhallError, InvalidInputError, RateLimitError, UnavailableError
-from guildhall.schemas.problems import ERROR_TYPES_BY_STATUS, STREAM_PROBLEM_PREFIX, Problem
+from guildhall.schemas.problems import ERROR_TYPES_BY_STATUS, HEALTH_PATH, STREAM_PROBLEM_PREFIX, Problem
 from guildhall.transport.proxy import INVALID_PROXY_MESSAGE, find_proxy
 from guildhall.transport.retry_budget import RetryBudget
 
@@ -21,12 +23,19 @@ QueryValue = str | int | None
 CONNECT_TIMEOUT_SECONDS = 2.0
 MAX_BACKOFF_SECONDS = 1.0
 MAX_PROBLEM_BYTES = 16 << 10
+# After this time without a response, the health checks of two servers are compared. It then doubles.
+STALL_SECONDS = 0.1
+MAX_CHECK_INTERVAL_SECONDS = 2.0
+# A write that is repeated can be refused as superseded, so its server has this many times as long to answer.
+WRITE_STALL_FACTOR = 3
 
 
 class FailoverSession:
     """Thread-safe. Requests go to the last server that answered, so every request must be safe to repeat.
 
-    A request tries every server once, and continues until retry_seconds have elapsed.
+    A request tries every server once, and continues until retry_seconds have elapsed. It leaves a server
+    before its timeout if that server does not answer a health check and the next one does. So an overload or
+    a long request is not repeated elsewhere, and a paused server costs little time.
     """
 
     def __init__(
@@ -90,8 +99,10 @@ class FailoverSession:
             request = self._http.build_request(
                 method, url, params=parameters, headers=create_headers(), content=content, timeout=timeout
             )
+            # The last server of the first round is awaited, so that a request which stalls each one ends.
+            checked_index = server_index if attempt_count < server_count else None
             try:
-                return self._send_once(request, read_response)
+                return self._send_once(request, read_response, checked_index)
             except (UnavailableError, RateLimitError) as error:
                 # RateLimitError means "no effect", which is untrue after an attempt with an unknown outcome.
                 if reported_error is None or isinstance(error, UnavailableError):
@@ -104,9 +115,45 @@ class FailoverSession:
                 backoff_seconds = min(0.05 * attempt_count, MAX_BACKOFF_SECONDS)
                 time.sleep(max(backoff_seconds, self._retry_budget.reserve_retry()))
 
-    def _send_once(self, request: httpx.Request, read_response: Callable[[httpx.Response], T]) -> T:
+    def _send_unless_stalled(self, request: httpx.Request, server_index: int) -> httpx.Response:
+        response = _start_thread(lambda: self._http.send(request, stream=True))
+        interval_seconds = STALL_SECONDS
+        grace_seconds = STALL_SECONDS * (1 if request.method == "GET" else WRITE_STALL_FACTOR)
         try:
-            with contextlib.closing(self._http.send(request, stream=True)) as response:
+            while futures.wait([response], interval_seconds).not_done:
+                if self._is_stalled(server_index, response, grace_seconds):
+                    raise UnavailableError(f"{request.method} {request.url} failed: the server is stalled")
+                interval_seconds = min(2 * interval_seconds, MAX_CHECK_INTERVAL_SECONDS)
+        except BaseException:
+            response.add_done_callback(_close_late_response)
+            raise
+        return response.result()
+
+    def _is_stalled(self, server_index: int, response: futures.Future[Any], grace_seconds: float) -> bool:
+        """Return whether only the next server answers a health check. Returns False once response is done."""
+        start_time = time.monotonic()
+        own_check = self._start_health_check(server_index)
+        next_check = self._start_health_check((server_index + 1) % len(self._api_urls))
+        futures.wait([response, own_check, next_check], return_when=futures.FIRST_COMPLETED)
+        is_next_healthy = next_check.done() and not next_check.exception() and next_check.result().is_success
+        timeout_seconds = max(grace_seconds, time.monotonic() - start_time) if is_next_healthy else None
+        futures.wait([response, own_check], timeout_seconds, futures.FIRST_COMPLETED)
+        return not (response.done() or own_check.done())
+
+    def _start_health_check(self, server_index: int) -> futures.Future[httpx.Response]:
+        url = self._api_urls[server_index] + HEALTH_PATH
+        return _start_thread(lambda: self._http.get(url, timeout=CONNECT_TIMEOUT_SECONDS))
+
+    def _send_once(
+        self, request: httpx.Request, read_response: Callable[[httpx.Response], T], checked_index: int | None
+    ) -> T:
+        """Unless checked_index is None, it is the index of request's server, which is left if it stalls."""
+        try:
+            if checked_index is None:
+                response = self._http.send(request, stream=True)
+            else:
+                response = self._send_unless_stalled(request, checked_index)
+            with contextlib.closing(response):
                 if not response.is_success:
                     raise _decode_error(response)
                 response.stream = _CheckedStream(cast(httpx.SyncByteStream, response.stream))
@@ -147,6 +194,25 @@ class _CheckedStream(httpx.SyncByteStream):
 
     def close(self) -> None:
         self._stream.close()
+
+
+def _start_thread(function: Callable[[], T]) -> futures.Future[T]:
+    """Unlike an executor's thread, one that still waits for a paused server does not delay the exit."""
+    future: futures.Future[T] = futures.Future()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return future
+
+
+def _close_late_response(response: futures.Future[httpx.Response]) -> None:
+    if not response.exception():
+        response.result().close()
 
 
 def _create_proxy_mounts(api_urls: Sequence[str], context: ssl.SSLContext) -> dict[str, httpx.HTTPTransport]:
