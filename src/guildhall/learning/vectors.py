@@ -5,7 +5,23 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from guildhall.backends.vector_kernels import Array, Block, Input, Output, define_kernel
+
 BLOCK_LENGTH = 2048
+
+
+@define_kernel(Output(np.float32), Input(np.float32))
+def scale_and_sum_squares(block: Block, vector: Array, factors: Array) -> None:
+    """Multiply vector by factors in place. The only sum is its squared norm."""
+    vector.store(values := vector.load() * factors.load())
+    block.add_to_sum(values * values)
+
+
+@define_kernel(Input(np.float32), Input(np.float32))
+def sum_products_and_squares(block: Block, vector: Array, direction: Array) -> None:
+    """The sums are the dot product and the squared norm of vector, each as exact as compute_dot_product."""
+    block.add_to_sum((values := vector.load()) * direction.load())
+    block.add_to_sum(values * values)
 
 
 def compute_dot_product(first: NDArray[np.floating], second: NDArray[np.floating]) -> float:

@@ -1,6 +1,7 @@
 """Does the one-time work of a worker and of its scorers when they start, so that no step waits for it."""
 
 from guildhall.backends.selection import get_backend
+from guildhall.backends.vector_kernels import compile_defined_kernels
 from guildhall.data.synthetic import create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.label_products import needs_visit_pass, select_label_parameters
@@ -17,6 +18,7 @@ SCORER_SAMPLE_COUNT = 64
 
 def warm_up_model(model: FlatModel) -> None:
     """Call this before forking scorers and accepting connections."""
+    compile_defined_kernels()
     backend = get_backend(model)
     backend.prepare_evaluation()
     backend.prepare_trunk()
