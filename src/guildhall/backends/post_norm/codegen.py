@@ -5,14 +5,14 @@ A row's result depends only on its own sample, and not on the position of that s
 """
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
 
 from guildhall.backends.compilation.elementwise import ELEMENTWISE_OPERATORS
 from guildhall.backends.compilation.elementwise_float64 import FLOAT64_OPERATORS
-from guildhall.backends.compilation.ir import Expression, Operand, apply_operator
+from guildhall.backends.compilation.ir import Expression, apply_operator
 from guildhall.backends.post_norm.builder import FunctionBuilder, Integer, Pointer
 
 # Enough independent sums to hide the latency of a multiplication.
@@ -54,10 +54,8 @@ def write_gelu_gradient(code: FunctionBuilder, _: Dimensions) -> None:
     inputs, gradient = code.declare_pointers(2)
     (size,) = code.declare_integers(1)
     for index in code.write_loop(size, code.lane_count):
-        x = (inputs + index).load_vector()
-        distribution = _get_operator(code, "erf")(x * math.sqrt(0.5)) * 0.5 + 0.5
-        density = _get_operator(code, "exp")(x * x * -0.5) * (2 * math.pi) ** -0.5
-        (gradient + index).store_vector((gradient + index).load_vector() * (x * density + distribution))
+        operands = (gradient + index).load_vector(), (inputs + index).load_vector()
+        (gradient + index).store_vector(_get_operator(code, "gelu_backward")(*operands))
 
 
 def write_norm(code: FunctionBuilder, dimensions: Dimensions) -> None:
@@ -120,8 +118,7 @@ def write_norm_gradient(code: FunctionBuilder, dimensions: Dimensions) -> None:
 def write_attention(code: FunctionBuilder, dimensions: Dimensions) -> None:
     """Parameters: queries, keys, values and output, followed by those of _write_head_loop."""
     for head, (queries, keys, values, output) in _write_head_loop(code, dimensions, matrix_count=4):
-        probabilities = head.write_probabilities(queries, keys)
-        head.write_mixture(probabilities, values, output)
+        head.write_mixture(head.write_probabilities(queries, keys).transpose(), values, output)
 
 
 def write_attention_gradient(code: FunctionBuilder, dimensions: Dimensions) -> None:
@@ -129,14 +126,18 @@ def write_attention_gradient(code: FunctionBuilder, dimensions: Dimensions) -> N
     for head, matrices in _write_head_loop(code, dimensions, matrix_count=7):
         queries, keys, values, gradient, query_gradient, key_gradient, value_gradient = matrices
         probabilities = head.write_probabilities(queries, keys)
-        head.write_mixture(probabilities.transpose(), gradient, value_gradient)
+        head.write_mixture(probabilities, gradient, value_gradient)
         score_gradient = head.write_score_gradient(probabilities, gradient, values)
-        head.write_mixture(score_gradient, keys, query_gradient)
-        head.write_mixture(score_gradient.transpose(), queries, key_gradient)
+        head.write_mixture(score_gradient.transpose(), keys, query_gradient)
+        head.write_mixture(score_gradient, queries, key_gradient)
 
 
 class _Head:
-    """Writes the attention of one head on one sample of length tokens."""
+    """Writes the attention of one head on one sample of length tokens.
+
+    A square matrix has one row per key and one lane per query, so a softmax combines no lanes. Those beyond
+    the last query hold arbitrary values.
+    """
 
     def __init__(
         self, code: FunctionBuilder, head_width: int, length: Integer, workspace: Pointer, stride: Integer
@@ -150,51 +151,41 @@ class _Head:
 
     def write_probabilities(self, queries: _Matrix, keys: _Matrix) -> _Matrix:
         code, scores = self._code, self._probabilities
-        self._write_scaled_similarities(queries, keys, scores)
-        for row in code.write_loop(self._length):
-            # The lanes beyond the last token receive a probability of 0.
-            scores.locate_element(row, self._length).store_vector(-math.inf)
-        for row in code.write_loop(self._length):
-            maximums, total = code.create_variable(-math.inf), code.create_variable(0)
-            for (vector,) in self._write_vector_loop(row, scores):
-                maximums.store_vector(
-                    apply_operator("clamp_min", vector.load_vector(), maximums.load_vector())
-                )
-            maximum = code.reduce_lanes("maximum", maximums.load_vector())
-            for (vector,) in self._write_vector_loop(row, scores):
-                vector.store_vector(_get_operator(code, "exp")(vector.load_vector() - maximum))
+        self._write_scaled_similarities(keys, queries, scores)
+        for column in code.write_loop(self._length, code.lane_count):
+            maximum, total = code.create_variable(-math.inf), code.create_variable(0)
+            for (vector,) in self._write_key_loop(column, scores):
+                maximum.store_vector(apply_operator("clamp_min", vector.load_vector(), maximum.load_vector()))
+            for (vector,) in self._write_key_loop(column, scores):
+                vector.store_vector(_get_operator(code, "exp")(vector.load_vector() - maximum.load_vector()))
                 total.store_vector(total.load_vector() + vector.load_vector())
-            factor = code.evaluate_expression(1 / code.reduce_lanes("add", total.load_vector()))
-            for (vector,) in self._write_vector_loop(row, scores):
+            factor = code.evaluate_expression(1 / total.load_vector())
+            for (vector,) in self._write_key_loop(column, scores):
                 vector.store_vector(vector.load_vector() * factor)
         return scores
 
     def write_score_gradient(self, probabilities: _Matrix, gradient: _Matrix, values: _Matrix) -> _Matrix:
-        """Return the gradient at the unscaled products of queries and keys."""
+        """Return the gradient at the unscaled products of keys and queries."""
         code, result = self._code, self._score_gradient
-        self._write_scaled_similarities(gradient, values, result)
-        for row in code.write_loop(self._length):
-            total = code.create_variable(0)
-            for vector, probability in self._write_vector_loop(row, result, probabilities):
-                total.store_vector(total.load_vector() + vector.load_vector() * probability.load_vector())
-            mean = code.reduce_lanes("add", total.load_vector())
-            for vector, probability in self._write_vector_loop(row, result, probabilities):
-                vector.store_vector((vector.load_vector() - mean) * probability.load_vector())
+        self._write_scaled_similarities(values, gradient, result)
+        for column in code.write_loop(self._length, code.lane_count):
+            mean = code.create_variable(0)
+            for vector, probability in self._write_key_loop(column, result, probabilities):
+                mean.store_vector(mean.load_vector() + vector.load_vector() * probability.load_vector())
+            for vector, probability in self._write_key_loop(column, result, probabilities):
+                vector.store_vector((vector.load_vector() - mean.load_vector()) * probability.load_vector())
         return result
 
     def write_mixture(self, factors: _Matrix, vectors: _Matrix, output: _Matrix) -> None:
         self._write_small_product(factors, vectors, output, self._length, self._head_width, scale=1)
 
     def _write_scaled_similarities(self, left: _Matrix, right: _Matrix, output: _Matrix) -> None:
-        """output = left @ right.T / sqrt(head_width). Lanes beyond the last token repeat it."""
-        code = self._code
-        padded_length = (self._length + (code.lane_count - 1)) // code.lane_count * code.lane_count
-        for row in code.write_loop(padded_length):
-            source_row = row.clamp_below(self._length)
+        """output = left @ right.T / sqrt(head_width)."""
+        code, scale = self._code, self._head_width**-0.5
+        for row in code.write_loop(self._length):
             for column in code.write_loop(self._head_width):
-                value = right.locate_element(source_row, column).broadcast_element()
+                value = right.locate_element(row, column).broadcast_element()
                 self._transposed.locate_element(column, row).store_element(value)
-        scale = self._head_width**-0.5
         self._write_small_product(left, self._transposed, output, self._head_width, self._length, scale)
 
     def _write_small_product(
@@ -214,13 +205,15 @@ class _Head:
             for column in code.write_loop(column_count, code.lane_count):
                 sums = [code.create_variable(0) for _ in rows]
                 for inner in code.write_loop(inner_count):
-                    factors = [left.locate_element(row, inner).broadcast_element() for row in rows]
-                    _add_products(sums, right.locate_element(inner, column).load_vector(), factors)
+                    vector = right.locate_element(inner, column).load_vector()
+                    for row, total in zip(rows, sums, strict=True):
+                        factor = left.locate_element(row, inner).broadcast_element()
+                        total.store_vector(total.load_vector() + factor * vector)
                 for row, total in zip(rows, sums, strict=True):
                     output.locate_element(row, column).store_vector(total.load_vector() * scale)
 
-    def _write_vector_loop(self, row: Integer, *matrices: _Matrix) -> Iterator[list[Pointer]]:
-        for column in self._code.write_loop(self._length, self._code.lane_count):
+    def _write_key_loop(self, column: Integer, *matrices: _Matrix) -> Iterator[list[Pointer]]:
+        for row in self._code.write_loop(self._length):
             yield [matrix.locate_element(row, column) for matrix in matrices]
 
 
@@ -229,7 +222,7 @@ def _write_head_loop(
 ) -> Iterator[tuple[_Head, list[_Matrix]]]:
     """Declares the matrices, then first_rows, lengths, workspace, sample_count and stride.
 
-    workspace has head_width + 2 * max(lengths) rows of stride >= max(lengths) + lane_count elements.
+    workspace has head_width + 2 * max(lengths) rows of stride elements: max(lengths), in whole vectors.
     """
     *matrices, first_rows, lengths, workspace = code.declare_pointers(matrix_count + 3)
     sample_count, stride = code.declare_integers(2)
@@ -243,10 +236,5 @@ def _write_head_loop(
             )
 
 
-def _add_products(sums: Sequence[Pointer], factor: Operand, vectors: Sequence[Expression]) -> None:
-    for total, vector in zip(sums, vectors, strict=True):
-        total.store_vector(total.load_vector() + vector * factor)
-
-
-def _get_operator(code: FunctionBuilder, name: str) -> Callable[[Expression], Expression]:
+def _get_operator(code: FunctionBuilder, name: str) -> Callable[..., Expression]:
     return (FLOAT64_OPERATORS if code.target.dtype == np.float64 else ELEMENTWISE_OPERATORS)[name]

@@ -120,8 +120,10 @@ class Kernels:
         if lengths.min() < 1 or lengths.sum() != len(matrices[0]):
             raise InvalidInputError(f"lengths must be positive and sum to token_count={len(matrices[0])}")
         max_length, lane_count = int(lengths.max()), self._target.vector_size
-        stride = max_length + -max_length % lane_count + lane_count
+        stride = max_length + -max_length % lane_count
         workspace = self._allocate_matrix(self._dimensions.head_width + 2 * max_length, stride)
+        # Subnormal values in the unused lanes would be slow.
+        workspace.fill(0)
         self._call(write, *matrices, lengths.cumsum() - lengths, lengths, workspace, len(lengths), stride)
 
     def _allocate_matrix(self, row_count: int, column_count: int) -> FloatArray:
