@@ -51,3 +51,9 @@ def test_draw_grows_with_the_duration_of_a_step(fields, expected):
     control = replace(CONTROL, policy=TrainingPolicy(**fields))
     draws = [create_draw(control, random.Random(0), seconds) for seconds in (0, 0.2, 0.3, 3)]
     assert [draw.sample_count for draw in draws] == expected
+
+
+def test_larger_quota_needs_a_proportionally_smaller_draw():
+    control = replace(CONTROL, policy=TrainingPolicy())
+    draws = [create_draw(control, random.Random(0), 0.75, quota) for quota in (2, 10, 20, 114)]
+    assert [draw.sample_count for draw in draws] == [1024, 1024, 512, 256]

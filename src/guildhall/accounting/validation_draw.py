@@ -12,8 +12,10 @@ from guildhall.accounting.manifest import Manifest, TrainingPolicy
 
 SEED_BIT_COUNT = 63
 HALF_DIFFERENCE_DTYPE = np.dtype("<f4")
-# A month's payout error depends on the samples drawn in it. A step draws validation_draw_size samples for
-# each such period that it takes; see journal/sampled-scoring.md.
+# A score grows with its visit's samples, and the draw's error in it with their square root. So a month's
+# payout error depends on the drawn samples times the mean quota. Up to this quota, a step draws
+# validation_draw_size samples for each such period that it takes; see journal/small-cooperative-cost.md.
+REFERENCE_QUOTA = 10
 SECONDS_PER_DRAW = 0.2
 # After these steps the held-out loss changes slowly, and every model measures it at the longest interval.
 EARLY_STEP_COUNT = 128
@@ -65,7 +67,7 @@ def get_max_draw_size(policy: TrainingPolicy) -> int:
 
 
 def create_draw(
-    control: ControlState, generator: random.Random, step_seconds: float = 0.0
+    control: ControlState, generator: random.Random, step_seconds: float = 0.0, mean_quota: float = 0.0
 ) -> ValidationDraw | None:
     """Return a new draw for a step that pins control and is expected to take step_seconds.
 
@@ -73,7 +75,8 @@ def create_draw(
     """
     if (min_size := get_draw_size(control)) is None:
         return None
-    size = min_size * max(1, math.ceil(step_seconds / SECONDS_PER_DRAW))
+    period_seconds = SECONDS_PER_DRAW * max(1, mean_quota / REFERENCE_QUOTA)
+    size = min_size * max(1, math.ceil(step_seconds / period_seconds))
     return ValidationDraw(generator.getrandbits(SEED_BIT_COUNT), min(size, get_max_draw_size(control.policy)))
 
 
