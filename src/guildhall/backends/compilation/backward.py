@@ -8,7 +8,7 @@ import torch
 from torch import Tensor
 
 from guildhall.backends.compilation.decompositions import (
-    compute_attention_scores,
+    compute_attention_terms,
     enumerate_elements,
     view_windows,
 )
@@ -59,9 +59,10 @@ def _differentiate_attention(
     attn_mask: Tensor | None = None,
     scale: float | None = None,
 ) -> tuple[Tensor, Tensor, Tensor]:
+    # These kernels equal those of the forward pass, and are merged with them.
+    numerators, factors = compute_attention_terms(query, key, is_causal, attn_mask, scale)
     scale = query.shape[-1] ** -0.5 if scale is None else scale
-    scores = compute_attention_scores(query, key, is_causal, attn_mask, scale)
-    probabilities = (scores - log_totals.unsqueeze(-1)).exp()
+    probabilities = numerators * factors
     score_gradient = probabilities * (gradient @ value.mT - (gradient * output).sum(-1, True)) * scale
     return score_gradient @ key, score_gradient.mT @ query, probabilities.mT @ gradient
 

@@ -36,13 +36,17 @@ def _compute_softmax(x: Tensor, dim: int, half_to_float: bool) -> Tensor:
     return (numerators * numerators.sum(dim, keepdim=True).reciprocal()).contiguous()
 
 
-def compute_attention_scores(
+def compute_attention_terms(
     query: Tensor, key: Tensor, is_causal: bool, attn_mask: Tensor | None, scale: float | None
-) -> Tensor:
+) -> tuple[Tensor, Tensor]:
+    """Return the numerators of the softmax, and the reciprocal of each query's denominator."""
     scores = query @ key.mT * (query.shape[-1] ** -0.5 if scale is None else scale)
     if is_causal:
         scores = scores + torch.full(scores.shape[-2:], -math.inf).triu(1)
-    return scores if attn_mask is None else scores + attn_mask
+    if attn_mask is not None:
+        scores = scores + attn_mask
+    numerators = (scores - scores.amax(-1, keepdim=True).clamp_min(torch.finfo(scores.dtype).min)).exp()
+    return numerators, numerators.sum(-1, keepdim=True).clamp_min(torch.finfo(scores.dtype).tiny).reciprocal()
 
 
 def _compute_attention(
@@ -55,12 +59,10 @@ def _compute_attention(
     scale: float | None = None,
 ) -> tuple[Tensor, Tensor]:
     """PyTorch selects this operator only if dropout_p is 0. A query with every key masked yields zeros."""
-    scores = compute_attention_scores(query, key, is_causal, attn_mask, scale)
-    maximum = scores.amax(-1, keepdim=True).clamp_min(torch.finfo(scores.dtype).min)
-    numerators = (scores - maximum).exp()
-    total = numerators.sum(-1, keepdim=True).clamp_min(torch.finfo(scores.dtype).tiny)
-    output = torch.empty_like(query).copy_(numerators @ value * total.reciprocal())
-    return output, (maximum + total.log()).squeeze(-1)
+    numerators, factors = compute_attention_terms(query, key, is_causal, attn_mask, scale)
+    output = torch.empty_like(query).copy_(numerators @ value * factors)
+    # The backward decomposition ignores the second result.
+    return output, factors.squeeze(-1)
 
 
 def _pad_constant(x: Tensor, padding: Sequence[int], value: float = 0) -> Tensor:

@@ -1,7 +1,7 @@
 """Affine changes of the loop variables of an expression."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 from guildhall.backends.compilation.ir import (
@@ -54,6 +54,15 @@ def substitute_access(access: Access, indexes: dict[Axis, AffineIndex]) -> Acces
         for new_axis, step in steps.items():
             strides[new_axis] += step * stride
     return replace(access, offset=offset, strides=tuple(strides.items()))
+
+
+def replace_buffers(root: Expression, replacements: Mapping[Buffer, Buffer]) -> Expression:
+    def replace_buffer(node: Expression) -> Expression:
+        if isinstance(node, Access) and node.buffer in replacements:
+            return replace(node, buffer=replacements[node.buffer])
+        return node
+
+    return transform_nodes(root, replace_buffer)
 
 
 def materialize_value(value: Expression, axes: Sequence[Axis]) -> Kernel:

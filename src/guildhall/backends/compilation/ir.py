@@ -39,6 +39,8 @@ class Axis:
 
 # Runs over the sample_count of a call. Its size only estimates costs, and is odd so that no loop unrolls it.
 SAMPLE_AXIS = Axis(9)
+# Runs over the samples of one group; see grouping.py. A register tile has room for all of them.
+GROUP_AXIS = Axis(4)
 
 
 @dataclass(frozen=True, eq=False)

@@ -1,13 +1,14 @@
 """Programs with a per-sample output and then a summed one, which run one sample at a time."""
 
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.backends.compilation.capture import Graph
 from guildhall.backends.compilation.deferred_sums import SummedFunction
+from guildhall.backends.compilation.grouping import group_products
 from guildhall.backends.compilation.ir import Buffer, Kernel, UnsupportedModelError, list_reductions
 from guildhall.backends.compilation.native import NativeFunction, Target, allocate_aligned
 from guildhall.backends.compilation.program import draw_dropout_masks
@@ -83,11 +84,22 @@ class SummedProgram:
             total += self._sum_chunk(chunk, None)
         return [arrays[-1], total]
 
+    def bind(self, *samples: NDArray[Any]) -> "BoundSummedProgram":
+        return BoundSummedProgram(self, samples)
+
     def _sum_chunk(self, arrays: list[FloatArray], total: FloatArray | None) -> FloatArray:
         sample_count = len(arrays[-1])
         return self._function.write_total(
             self._function.run_samples(arrays, sample_count), sample_count, total
         )
+
+
+class BoundSummedProgram(NamedTuple):
+    program: SummedProgram
+    samples: Sequence[NDArray[Any]]
+
+    def run(self, weights: FloatArray) -> list[FloatArray]:
+        return self.program.run_once(weights, self.samples, dropout_seed=0)
 
 
 class TwoPassProgram:
@@ -110,6 +122,7 @@ class TwoPassProgram:
         saved = list(dict.fromkeys(x.buffer for k in second for x in k.loads if x.buffer in available))
         self._second = SummedFunction(second, [*signature.inputs, late_sample], total, target, saved)
         first = remove_dead_kernels(first, [output, *saved])
+        first = group_products(first, [*signature.inputs, output, *self._second.saved], target.vector_size)
         self._first = NativeFunction(first, [*signature.inputs, output], target, self._second.saved)
         self._chunk_size = _choose_chunk_size(self._second, target)
         self._dtype = target.dtype

@@ -4,6 +4,7 @@ import itertools
 import math
 
 from guildhall.backends.compilation.ir import (
+    SAMPLE_AXIS,
     Access,
     Axis,
     Kernel,
@@ -106,6 +107,8 @@ def order_loops(kernel: Kernel) -> list[Axis]:
     vector_axes = {
         axis
         for node in list_reductions(kernel.value)
+        # A sum over a few samples is bound by its stores, which are fastest in the order of memory.
+        if node.axis is not SAMPLE_AXIS
         for load in list_loads(node)
         if kernel.is_vector(load)
         for axis in load.axes

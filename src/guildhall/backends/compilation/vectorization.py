@@ -7,7 +7,12 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.backends.compilation.indexing import materialize_value, substitute_access, substitute_indexes
+from guildhall.backends.compilation.indexing import (
+    materialize_value,
+    replace_buffers,
+    substitute_access,
+    substitute_indexes,
+)
 from guildhall.backends.compilation.ir import (
     Access,
     Axis,
@@ -41,6 +46,11 @@ def vectorize_kernel(kernel: Kernel, vector_size: int) -> list[Kernel]:
     ]
 
 
+def create_copy(destination: Buffer, source: Buffer, vector_size: int) -> list[Kernel]:
+    strides = ((Axis(source.size), 1),)
+    return vectorize_kernel(Kernel(Access(destination, 0, strides), Access(source, 0, strides)), vector_size)
+
+
 def merge_equal_copies(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -> list[Kernel]:
     """Keep one transposed copy of an operand that several kernels read."""
     store_counts = Counter(kernel.output.buffer for kernel in kernels)
@@ -54,14 +64,8 @@ def merge_equal_copies(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -
             key = load.buffer, load.offset, store.buffer.sources, *layout
             if copies.setdefault(key, store.buffer) is not store.buffer:
                 replacements[store.buffer] = copies[key]
-
-    def redirect_load(node: Expression) -> Expression:
-        if isinstance(node, Access) and node.buffer in replacements:
-            return replace(node, buffer=replacements[node.buffer])
-        return node
-
     return [
-        replace(x, value=transform_nodes(x.value, redirect_load))
+        replace(x, value=replace_buffers(x.value, replacements))
         for x in kernels
         if x.output.buffer not in replacements
     ]
