@@ -27,6 +27,7 @@ from guildhall.learning.exclusion import omit_tasks
 from guildhall.learning.planner import get_sample_indexes
 from guildhall.learning.traversal import EncoderPass, run_local_visit, run_trunk
 from guildhall.models.flat import FlatModel
+from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Send
 from guildhall.worker.attempts import Attempt, LocalAttempt
@@ -34,7 +35,6 @@ from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.shard import FilterJob, Shard
-from guildhall.worker.timers import TimerSettings
 from guildhall.worker.visits import RequestForward, TrunkJob
 
 # The shard's clock does not advance, so no timer expires.

@@ -10,10 +10,10 @@ from guildhall.accounting import events
 from guildhall.accounting.entries import Reason, create_entries
 from guildhall.accounting.profiles import MaxSkillGain
 from guildhall.formats.weights import Checkpoint
-from guildhall.formats.wire.step_messages import ShardUpdate
+from guildhall.formats.wire.step_messages import ShardUpdate, StepKey
 from guildhall.orchestrator.step import PendingStep, PlannerState
+from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.scheduling.durations import DurationEstimate, Visits
-from guildhall.worker.timers import TimerSettings
 from tests.orchestrator.test_plans import NOW, apply_changes, build_plans, create_membership
 
 ONES = np.ones(2, np.int64)
@@ -23,13 +23,18 @@ def run_visits(estimate, sample_counts, required_seconds):
     """Record one step of two members, and return the timeouts that the worker gave them."""
     estimate.add_members(2)
     settings = TimerSettings(1.0, 10.0, 0.001)
-    settings.start_step(SimpleNamespace(**vars(estimate), batch_size=64))
-    timeouts = np.array(
-        [
-            settings.compute_timers(seconds, 0.001, size, is_local=True, period=1).timeout_seconds
-            for seconds, size in zip(estimate.estimate_visit_seconds(ONES), sample_counts * ONES, strict=True)
-        ]
+    plan = SimpleNamespace(
+        key=StepKey(1, 0),
+        batch_size=64,
+        grace_seconds=0.0,
+        typical_visit_seconds=estimate.typical_visit_seconds,
+        typical_visit_size=estimate.typical_visit_size,
+        visit_seconds=estimate.estimate_visit_seconds(ONES),
+        round_trip_seconds=0.001 * ONES,
+        visit_sizes=sample_counts * ONES,
     )
+    settings.start_step(plan)
+    timeouts = np.array([settings.compute_timers(index, is_local=True).timeout_seconds for index in (0, 1)])
     seconds, round_trips = np.minimum(required_seconds, timeouts), 0.001 * (required_seconds < timeouts)
     estimate.record_step(
         Visits(np.arange(2), 0 * ONES, ONES, sample_counts * ONES, seconds, round_trips), None

@@ -12,6 +12,7 @@ from guildhall.accounting.schedule import find_reason_without_visit
 from guildhall.formats.wire import agent_messages as messages
 from guildhall.formats.wire.step_messages import MemberState, StartEpoch, StartStep, StepKey
 from guildhall.learning.verdict import PASSED
+from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Send
 from guildhall.worker.admission import AgentAdmission
@@ -21,7 +22,6 @@ from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.shard import FilterJob, Shard
-from guildhall.worker.timers import TimerSettings
 from guildhall.worker.visits import RequestForward, TrunkJob
 
 EMPTY = memoryview(b"")
@@ -131,7 +131,9 @@ class WorkerHarness:
         """Start the next step. fields replace those of its StartStep."""
         self.actions.clear()
         self.step += 1
-        for member in self.shard.start_step(self.create_plan(self.step, **fields)):
+        members = self.shard.start_step(self.create_plan(self.step, **fields))
+        self.perform_actions(self.shard.check_late_members(self.now))
+        for member in members:
             self.perform_actions(self.shard.start_visit(member, self.now))
 
     def finish_step(self):

@@ -90,7 +90,7 @@ def test_absent_member_does_not_delay_a_step_of_a_slow_model():
     decisions = worker.run_step(**SLOW_MODEL)
 
     assert [decision.verdict.reason for decision in decisions] == [Reason.NONE] * 3 + [Reason.LATE]
-    assert worker.now < 4.5
+    assert worker.now < 4.6
 
 
 def test_ping_may_wait_for_the_transfers_of_a_slow_link():

@@ -270,19 +270,17 @@ def test_member_that_seems_distant_through_one_node_moves_to_a_nearer_one(worker
     assert worker.run_step(visit_seconds=(2.0, 2.0))["archive"].attempt.session.link != slow_link
 
 
-@pytest.mark.parametrize(("period_exponent", "expected_attempt_count"), [(0, 2), (1, 1)])
-def test_first_step_of_a_new_leader_hedges_only_nearby_members_early(
-    worker, period_exponent, expected_attempt_count
-):
-    worker.run_step(typical_visit_seconds=0.04)
-    worker.actions.clear()
-    worker.silent_links = ARCHIVE_LINKS
-    worker.start_step(
-        typical_visit_seconds=0.0, visit_seconds=(0.0, 0.0), period_exponents=bytes([period_exponent] * 2)
-    )
+def test_first_step_of_a_new_leader_has_the_previous_leaders_estimates(worker):
+    worker.run_step(visit_seconds=(0.05, 2.0))
+    worker.core.epoch += 1
+    worker.silent_links = set(worker.sessions.by_link)
+    worker.start_step(typical_visit_seconds=0.0, visit_seconds=(0.0, 0.0))
     worker.advance_time(0.15)
+    assert [len(worker.list_attempts(member_id)) for member_id in MEMBER_IDS] == [2, 1]
 
-    assert len(worker.list_attempts("archive")) == expected_attempt_count
+    worker.advance_time(1.7)
+    worker.answer_requests()
+    assert list_reasons(worker.finish_step()) == [Reason.LATE, Reason.NONE]
 
 
 def test_second_hedge_goes_to_a_node_that_has_answered_a_ping(monkeypatch):

@@ -24,6 +24,7 @@ from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.plans import Planner, build_assignments
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PendingStep, Pin, PlannerState
+from guildhall.scheduling.deadlines import StepCloser
 from guildhall.schemas import WarmUp
 
 # The weights of a commit group exceed this count only if it consists of one step.
@@ -68,6 +69,7 @@ class Pipeline:
         self._pacer = pacer
         self._on_stage_end = on_stage_end
         self._planner = Planner(membership, committed.state.period_exponents, draw_generator)
+        self._closer = StepCloser()
         self._inspector = self._pool.inspector_cache.start_epoch(committed.head)
         self._unpinned_events: list[Event] = []
         # The steps in flight, in order: _scored, then _pending.
@@ -156,6 +158,10 @@ class Pipeline:
             case messages.ShardUpdate() | messages.ShardScores() if is_training:
                 if step := next((step for step in self._pending if step.key == message.key), None):
                     return self._handle_result(name, step, message, now)
+            case messages.ShardProgress() if is_training:
+                step = next((step for step in self._pending if step.key == message.key), None)
+                if step and self._closer.can_close_step(*step.record_progress(name, message)):
+                    return [Send(tuple(self.membership.shards), messages.CloseStep(step.key))]
         return []
 
     def fail_worker(self, name: str, reason: str, now: float) -> None:
@@ -292,6 +298,10 @@ class Pipeline:
         self._pool.durations.record_step(visits, self._reduction_time and now - self._reduction_time)
         self._reduction_time = now
         member_indexes, reasons = step.entries["member_index"], step.entries["reason"]
+        self._closer.record_step(int((reasons == Reason.LATE).sum()))
+        self._planner.late_steps |= dict.fromkeys(
+            member_indexes[reasons == Reason.LATE].tolist(), step.key.step
+        )
         self._pool.durations.reset_round_trips(member_indexes[reasons == Reason.NO_CUSTODIAN])
         self._pool.warm_up.absent_member_indexes = set(member_indexes[reasons == Reason.ABSENT].tolist())
         self._pool.small_group_count = int((step.entries["reason"] == Reason.SMALL_GROUP).sum())

@@ -16,6 +16,7 @@ from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PlannerState
 from guildhall.orchestrator.visit_limits import VisitLimits
 from guildhall.protection.planning import plan_noise
+from guildhall.scheduling.deadlines import compute_grace_seconds
 from guildhall.scheduling.planning import plan_step
 
 # A local visit saves a round trip but moves more bytes. It is used from this round trip on, if that is also
@@ -30,6 +31,8 @@ class Planner:
     def __init__(
         self, membership: Membership, period_exponents: bytes, draw_generator: random.Random
     ) -> None:
+        # See StartStep. The next plan takes these.
+        self.late_steps: dict[int, int] = {}
         self._membership = membership
         self._estimate = membership.pool.durations
         self._period_exponents = period_exponents
@@ -77,6 +80,7 @@ class Planner:
             is_local |= nodes.has_share_node
             pairs = zip(indexes.tolist(), compute_norm_discounts(*inputs).tolist(), strict=True)
             norm_discounts = {index: discount for index, discount in pairs if discount}
+        late_steps, self.late_steps = self.late_steps, {}
         return StartStep(
             key=StepKey(self._membership.epoch, step),
             control_sequence=control.sequence,
@@ -101,6 +105,8 @@ class Planner:
             scores_first=step < self._membership.pool.scores_first_end_step,
             has_rotated_quotas=has_rotated_quotas,
             norm_discounts=norm_discounts,
+            grace_seconds=compute_grace_seconds(estimate.step_seconds, int(is_visited.sum())),
+            late_steps=late_steps,
             catch_up_counts={index: count for index, count in enumerate(catch_up_counts.tolist()) if count},
         )
 

@@ -15,7 +15,14 @@ from guildhall.accounting.validation_draw import HALF_DIFFERENCE_DTYPE
 from guildhall.errors import IntegrityError
 from guildhall.formats.entries import ENTRY_DTYPE, create_entries, encode_entries, get_periods
 from guildhall.formats.weights import Checkpoint, encode_checkpoint
-from guildhall.formats.wire.step_messages import HostResult, ShardScores, ShardUpdate, StartStep, StepDraft
+from guildhall.formats.wire.step_messages import (
+    HostResult,
+    ShardProgress,
+    ShardScores,
+    ShardUpdate,
+    StartStep,
+    StepDraft,
+)
 from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.update import advance_planner_state
 from guildhall.orchestrator.assignment import Shards
@@ -68,6 +75,7 @@ class PendingStep:
         self._pin = pin
         self._shards = shards
         self._backends = tuple(sorted(set(backends)))
+        self._progress: dict[str, ShardProgress] = {}
         self._updates: dict[str, ShardUpdate] = {}
         self._scores: dict[str, ShardScores] = {}
         self._host_results: list[HostResult] = []
@@ -88,6 +96,12 @@ class PendingStep:
     def count_results(self) -> int:
         """Each worker sends two."""
         return len(self._updates) + len(self._scores)
+
+    def record_progress(self, name: str, message: ShardProgress) -> tuple[int, int]:
+        """Return the numbers of completed and of overdue visits, or zeros until all workers have reported."""
+        self._progress[name] = message
+        reports = self._progress.values() if len(self._progress) == len(self._shards) else ()
+        return sum(each.completed_count for each in reports), sum(each.overdue_count for each in reports)
 
     def record_update(self, name: str, message: ShardUpdate) -> None:
         if len(message.entries) != (expected_size := len(self._shards[name]) * ENTRY_DTYPE.itemsize):

@@ -84,7 +84,7 @@ class WorkerCore:
         rejections = []
         if self.control and self._has_leaving_members:
             rejections = self._reject_unauthorized_agents(self.control, list_planned_member_ids())
-        pings = self._sessions.ping_failed_nodes(now)
+        pings = self._sessions.check_failed_nodes(now)
         return [*rejections, *pings, *self._expire_routes(now), *self._send_status()]
 
     def _expire_routes(self, now: float) -> list[Send | Reject]:

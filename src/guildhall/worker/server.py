@@ -21,6 +21,7 @@ from guildhall.formats.wire import agent_messages, step_messages
 from guildhall.formats.wire.protocols import AGENT_PROTOCOL, ORCHESTRATOR_PROTOCOL
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.protection.links import CustodianLinks
+from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.scoring.assets import preload_assets
 from guildhall.scoring.service import ScoringService
 from guildhall.system.computation_runner import ComputationRunner
@@ -34,7 +35,6 @@ from guildhall.worker.core import WorkerCore
 from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.sessions import AgentSession, SessionRegistry
-from guildhall.worker.timers import TimerSettings
 from guildhall.worker.training import Components, EpochTrainer
 
 TICK_SECONDS = 0.05

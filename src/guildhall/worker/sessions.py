@@ -10,11 +10,15 @@ from guildhall.config import Disclosure
 from guildhall.formats.wire.agent_messages import Hello, Ping
 from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.ledger.control.lost_certificates import is_lost_certificate
+from guildhall.scheduling.durations import MAX_ROUND_TRIP_SECONDS
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Link, Reject, Send
 
 PING_INTERVAL_SECONDS = 1.0
 MAX_BACKOFF_EXPONENT = 6
+# A failed node with slow pings is taken for a distant one after it has been failed for this many of them,
+# or one per member if that is fewer. Waiting for a node that is only delayed for a while costs all members.
+MAX_PROBATION_PING_COUNT = 64
 
 
 @dataclass(eq=False)
@@ -25,12 +29,19 @@ class AgentSession:
     # How long its latest answer to a ping took. Infinite from check_responsiveness until the next answer.
     ping_seconds: float = 0.0
     next_ping_time: float = 0.0
-    pong_time: float = 0.0
+    pong_time: float = -math.inf
     # How long its latest FirstReply waited in the socket for this process.
     queue_seconds: float = 0.0
     # The timeout of a request that failed. The node is not visited until it answers a ping within that time.
     missed_timeout_seconds: float | None = None
+    missed_step: float = -math.inf
+    failure_time: float = 0.0
     consecutive_timeout_count: int = 0
+    # Extends its timers, because the leader measures a longer route only in a visit that completes.
+    distance_seconds: float = 0.0
+    # What the worker's status says about it, and from when that follows has_failed.
+    is_ready: bool = True
+    report_time: float = 0.0
 
     @property
     def has_failed(self) -> bool:
@@ -66,7 +77,9 @@ class SessionRegistry:
     def __init__(self) -> None:
         self.by_link: dict[Link, AgentSession] = {}
         self._by_node: dict[tuple[str, str], AgentSession] = {}
+        # Also has the recovered ones that are not reported as ready yet.
         self._failed_sessions: dict[Link, AgentSession] = {}
+        self.member_count = 1
         # By member_id, node_id and serial. Only certificates of the agent authority get this far.
         self._refused_certificates: set[tuple[str, str, str]] = set()
         # Set when build_status may give a new result.
@@ -100,26 +113,43 @@ class SessionRegistry:
             return session
         return None
 
-    def record_timeout(self, session: AgentSession, timeout_seconds: float, now: float) -> None:
+    def record_timeout(self, session: AgentSession, timeout_seconds: float, step: int, now: float) -> None:
         """Consecutive timeouts delay the node's next ping exponentially, because each cost a step a wait."""
         exponent = min(session.consecutive_timeout_count, MAX_BACKOFF_EXPONENT)
         session.next_ping_time = now + PING_INTERVAL_SECONDS * (2**exponent - 1)
         session.consecutive_timeout_count += 1
-        session.missed_timeout_seconds = timeout_seconds
+        self.suspend_session(session, timeout_seconds, step, now)
+
+    def suspend_session(self, session: AgentSession, timeout_seconds: float, step: int, now: float) -> None:
+        session.missed_timeout_seconds, session.missed_step = timeout_seconds, step
+        session.failure_time = session.report_time = now
         if session.link in self.by_link:
             self._failed_sessions[session.link] = session
-            self.is_status_stale = True
 
     def record_pong(self, session: AgentSession, send_time: float, now: float) -> None:
-        session.ping_seconds = ping_seconds = max(0.0, now - send_time)
+        session.ping_seconds = seconds = max(0.0, now - send_time)
         session.pong_time = now
-        if session.missed_timeout_seconds is not None and ping_seconds < session.missed_timeout_seconds:
+        session.distance_seconds = min(session.distance_seconds, seconds)
+        if session.missed_timeout_seconds is None:
+            return
+        probation_seconds = min(self.member_count, MAX_PROBATION_PING_COUNT) * seconds
+        if seconds < session.missed_timeout_seconds:
             session.missed_timeout_seconds = None
-            del self._failed_sessions[session.link]
-            self.is_status_stale = True
+        elif seconds <= MAX_ROUND_TRIP_SECONDS and now >= session.failure_time + probation_seconds:
+            session.missed_timeout_seconds, session.distance_seconds = None, seconds
+        elif send_time <= session.failure_time + PING_INTERVAL_SECONDS / 2:
+            # The node may only have been paused.
+            session.next_ping_time = min(session.next_ping_time, now)
 
-    def ping_failed_nodes(self, now: float) -> list[Send]:
-        return [ping for session in self._failed_sessions.values() for ping in session.send_due_ping(now)]
+    def check_failed_nodes(self, now: float) -> list[Send]:
+        """Update is_ready, and return the pings that are due."""
+        for session in list(self._failed_sessions.values()):
+            if session.is_ready == session.has_failed and now >= session.report_time:
+                session.is_ready, self.is_status_stale = not session.has_failed, True
+            if session.is_ready and not session.has_failed:
+                del self._failed_sessions[session.link]
+        failed_sessions = (session for session in self._failed_sessions.values() if session.has_failed)
+        return [ping for session in failed_sessions for ping in session.send_due_ping(now)]
 
     def invalidate_status(self) -> None:
         self.is_status_stale = True
@@ -148,7 +178,7 @@ class SessionRegistry:
                     member_id, node.node_id, hello.sample_count, hello.dataset_digest, hello.source_digest
                 )
                 data_changes.append(change)
-            elif node and node.sample_count and not session.has_failed:
+            elif node and node.sample_count and session.is_ready:
                 ready_member_ids.add(member_id)
                 if hello.disclosure.needs_noise:
                     is_protected = hello.disclosure == Disclosure.PROTECTED

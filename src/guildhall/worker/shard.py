@@ -14,13 +14,13 @@ from guildhall.accounting.control import Member
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.skill_totals import MemberTotals, advance_member_totals
 from guildhall.formats.wire.agent_messages import VisitReply
-from guildhall.formats.wire.step_messages import MemberState
+from guildhall.formats.wire.step_messages import MemberState, ShardProgress, StepKey
 from guildhall.learning.verdict import Verdict
+from guildhall.scheduling.deadlines import TAIL_DIVISOR, StepProgress, Timers, TimerSettings
 from guildhall.worker.attempts import Attempt, VisitRequest
 from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import AgentSession, SessionRegistry
-from guildhall.worker.timers import Timers, TimerSettings
 from guildhall.worker.visits import Visit, VisitAction, create_visit_request
 
 
@@ -45,7 +45,8 @@ class FilterJob:
     skill_totals: MemberTotals
 
 
-ShardAction = VisitAction | FilterJob
+# The driver sends a ShardProgress to the leader.
+ShardAction = VisitAction | FilterJob | ShardProgress
 
 
 class Shard:
@@ -61,7 +62,11 @@ class Shard:
         self._decisions: dict[str, Decision] = {}
         self._running_visits: dict[str, Visit] = {}
         self._undecided_count = 0
-        self._visit_count = 0
+        self._visit_count = self._unfinished_count = self._completed_count = 0
+        self._progress = StepProgress()
+        # Set once the step has reported that only overdue visits remain.
+        self._reported_count: int | None = None
+        self._is_closed = False
         # No timer that starts from now on is shorter.
         self._min_timer_seconds = math.inf
 
@@ -88,23 +93,46 @@ class Shard:
             member_id: Decision(plan.control.members[member_id]) for member_id in self._cursors
         }
         self._undecided_count = len(self._decisions)
-        self._min_timer_seconds = math.inf
+        self._progress = StepProgress(self._timer_settings.grace_seconds)
+        self._reported_count, self._is_closed = None, False
+        self._min_timer_seconds = self._progress.grace_seconds
+        self._sessions.member_count = len(plan.control.members)
         members = []
         for member_id, decision in self._decisions.items():
             if verdict := plan.find_verdict_without_visit(decision.member):
                 self.record_verdict(member_id, verdict)
             else:
                 members.append(decision.member)
-        self._visit_count = len(members)
+        self._visit_count = self._unfinished_count = len(members)
+        self._completed_count = 0
         local_flags, visit_seconds = plan.message.local_flags, plan.message.visit_seconds
         return sorted(members, key=lambda each: -visit_seconds[each.index] * local_flags[each.index])
 
+    def check_late_members(self, now: float) -> list[ShardAction]:
+        """Suspend the nodes that another worker has waited for, so that a move costs no second wait."""
+        members, actions = list(self._plan.control.members.values()), self._report_progress(now)
+        for index, step in self._plan.message.late_steps.items():
+            member = members[index]
+            nodes = member.nodes.values()
+            sessions = list(
+                filter(None, (self._sessions.find_session(member.member_id, each) for each in nodes))
+            )
+            if all(session.missed_step < step for session in sessions):
+                seconds = self._timer_settings.compute_timers(index, is_local=True).hedge_seconds
+                for session in (each for each in sessions if not each.has_failed):
+                    self._sessions.suspend_session(session, seconds, step, now)
+                    actions.append(session.send_ping(now))
+        return actions
+
     def start_visit(self, member: Member, now: float) -> list[ShardAction]:
+        self._progress.start_time = min(self._progress.start_time, now)
         request = create_visit_request(self._plan, member)
         self._fallback_limiter.drain_buckets(self._plan.control, member, request.quota)
         has_capacity = functools.partial(self._fallback_limiter.has_capacity, member)
         cursors = self._cursors[member.member_id]
-        visit = Visit(request, self._compute_timers(request), self._sessions, cursors, has_capacity)
+        visit = Visit(
+            request, self._compute_timers(request), self._progress, self._sessions, cursors, has_capacity
+        )
         self._running_visits[member.member_id] = visit
         return self._advance_visit(visit, visit.start_visit(now), now)
 
@@ -137,14 +165,24 @@ class Shard:
 
     def get_timer_time(self, now: float) -> float:
         """Return a time before which no timer expires, whichever replies arrive."""
-        timer_times = [visit.get_timer_time() for visit in self._running_visits.values()]
+        timer_times = [visit.get_timer_time(now) for visit in self._running_visits.values()]
         return min([now + self._min_timer_seconds, *timer_times])
 
     def handle_timers(self, now: float) -> list[ShardAction]:
         actions = []
         for visit in list(self._running_visits.values()):
             actions += self._advance_visit(visit, visit.handle_timers(now), now)
-        return actions
+            if self._is_closed and not visit.is_finished and visit.is_overdue(now):
+                visit.abandon_attempts(now)
+                actions += self._advance_visit(visit, [], now)
+        return actions + self._report_progress(now)
+
+    def close_step(self, key: StepKey, now: float) -> list[ShardAction]:
+        """Skip the reported visits. One whose node has answered a ping since then continues."""
+        if not self._reported_count or key != self._plan.message.key:
+            return []
+        self._is_closed = True
+        return self.handle_timers(now)
 
     def record_verdict(self, member_id: str, verdict: Verdict) -> None:
         self._decisions[member_id].verdict = verdict
@@ -161,13 +199,8 @@ class Shard:
                 )
 
     def _compute_timers(self, request: VisitRequest) -> Timers:
-        timers = self._timer_settings.compute_timers(
-            self._plan.message.visit_seconds[request.member.index],
-            self._plan.message.round_trip_seconds[request.member.index],
-            self._plan.message.visit_sizes[request.member.index],
-            is_local=request.prefers_local_visit or request.requires_local_visit,
-            period=request.period,
-        )
+        is_local = request.prefers_local_visit or request.requires_local_visit
+        timers = self._timer_settings.compute_timers(request.member.index, is_local=is_local)
         self._min_timer_seconds = min(
             self._min_timer_seconds, timers.hedge_seconds, timers.ping_interval_seconds
         )
@@ -183,19 +216,38 @@ class Shard:
         attempt = decision.attempt = visit.completed_attempt
         if attempt or visit.skip_reason == Reason.LATE:
             decision.visit_seconds = now - visit.start_time
+        self._unfinished_count -= 1
         if attempt:
             self._cursors[member.member_id][attempt.node.index] = attempt.sample_start + attempt.sample_count
             self._fallback_limiter.record_visit(member, attempt.candidates, attempt.sample_count)
-            if not self._timer_settings.is_measured:
-                self._measure_first_step(decision.visit_seconds)
+            actions = actions + self._record_completion(decision.visit_seconds, now)
+        reports = self._report_progress(now)
         if attempt and visit.skip_reason is None:
-            return [*actions, FilterJob(member, attempt, self._skill_totals[member.member_id])]
+            return [*actions, *reports, FilterJob(member, attempt, self._skill_totals[member.member_id])]
         self.record_verdict(member.member_id, Verdict(Status.SKIPPED, visit.skip_reason or Reason.ABSENT))
-        return [*actions]
+        return [*actions, *reports]
 
-    def _measure_first_step(self, visit_seconds: float) -> None:
-        completed_count = sum(each.attempt is not None for each in self._decisions.values())
-        if completed_count == math.ceil(self._visit_count / 2):
+    def _record_completion(self, visit_seconds: float, now: float) -> list[VisitAction]:
+        progress, visits = self._progress, self._running_visits.values()
+        progress.finish_time = now
+        self._completed_count += 1
+        if not self._timer_settings.is_measured and self._completed_count == math.ceil(self._visit_count / 2):
             self._timer_settings.record_half_of_visits(visit_seconds)
-            for visit in self._running_visits.values():
+            for visit in visits:
                 visit.timers = self._compute_timers(visit.request)
+        if (
+            progress.grace_seconds == math.inf
+            or self._unfinished_count > 1 + self._visit_count // TAIL_DIVISOR
+        ):
+            return []
+        progress.tail_time = min(progress.tail_time, now)
+        return [ping for visit in visits for ping in visit.send_due_pings(now)]
+
+    def _report_progress(self, now: float) -> list[ShardAction]:
+        count, visits = self._unfinished_count, self._running_visits.values()
+        if self._progress.grace_seconds == math.inf or self._is_closed or count == self._reported_count:
+            return []
+        if count > len(visits) or not all(visit.is_overdue(now) for visit in visits):
+            return []
+        self._reported_count = count
+        return [ShardProgress(self._plan.message.key, self._completed_count, count)]

@@ -24,6 +24,7 @@ from guildhall.learning.step_scoring import UpdateScore
 from guildhall.protection.collection import ShareCollector, ShareServices
 from guildhall.protection.links import CustodianLinks
 from guildhall.protection.release import NoiseExchange
+from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.scoring.jobs import SharedBaseline, SharedProbe
 from guildhall.scoring.probe_exchange import ProbeExchange
 from guildhall.scoring.rules import RuleEvaluator
@@ -38,7 +39,6 @@ from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import SessionRegistry
 from guildhall.worker.shard import Decision, Shard, ShardAction
 from guildhall.worker.share_requests import ShareRequests
-from guildhall.worker.timers import TimerSettings
 from guildhall.worker.updates import ShardUpdates
 
 T = TypeVar("T")
@@ -119,6 +119,8 @@ class EpochTrainer:
                 self._assignments[first_step] = message
             case messages.StartStep(key) if key.step == self._next_planned_step:
                 self._add_plan(StepPlan(message, control))
+            case messages.CloseStep(key):
+                self.perform_actions(self.shard.close_step(key, time.monotonic()))
 
     def handle_peer_failure(self, name: str, reason: str) -> None:
         if name in self._peer_names:
@@ -190,6 +192,7 @@ class EpochTrainer:
             share_requests,
             components.runner,
             self._start_task,
+            self._send_to_leader,
         )
         decisions = await self._collector.collect_step(plan)
         self._collector = None

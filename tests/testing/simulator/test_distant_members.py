@@ -204,6 +204,18 @@ def list_recent_reasons(cluster, member_index):
     return [decode_entries(each.entries)["reason"][member_index] for each in cluster.checker.records[-16:]]
 
 
+@pytest.mark.parametrize("round_trip_seconds", [0.9, 1.4, 1.9])
+def test_member_is_visited_after_its_round_trip_has_grown(round_trip_seconds):
+    with simulate_cluster(Scheduler(seed=0), ClusterShape(client_count=0, nodes_per_member=1)) as cluster:
+        cluster.has_random_failures = False
+        cluster.scheduler.advance_time(5)
+        cluster.network.access_latencies["member-0-node-0"] = round_trip_seconds / 2
+        cluster.scheduler.advance_time(20)
+        assert Reason.NONE in list_recent_reasons(cluster, 0)
+        cluster.scheduler.advance_time(40)
+        assert set(list_recent_reasons(cluster, 0)) <= {Reason.NONE, Reason.NOT_DUE}
+
+
 def test_period_leaves_the_others_their_minimum_group_despite_constant_vetoes():
     """Two protected members form a group here. The first is distant, and the second vetoes every update."""
     shape = ClusterShape(

@@ -136,6 +136,16 @@ class StartStep(Message, frozen=True):
     norm_discounts: dict[int, int] = {}
     # By member index, without zeros: the part of its quota that is taken from its backlog.
     catch_up_counts: dict[int, int] = {}
+    # See scheduling.deadlines. Infinite if the step cannot close early, and 0 if the leader has no estimate.
+    grace_seconds: float = 0.0
+    # By member index, the step in which it was late. Each such entry appears in one plan.
+    late_steps: dict[int, int] = {}
+
+
+class CloseStep(Message, frozen=True):
+    """Skips the overdue visits of the step."""
+
+    key: StepKey
 
 
 class StoreSteps(Message, frozen=True):
@@ -182,6 +192,14 @@ class WorkerStatus(Message, frozen=True):
     node_indexes: frozenset[int] = frozenset()
     # The member_id, node_id and serial of each presented certificate that a restore has lost.
     lost_certificates: tuple[tuple[str, str, str], ...] = ()
+
+
+class ShardProgress(Message, frozen=True):
+    """Sent in a step that can close early, whenever all of the worker's unfinished visits are overdue."""
+
+    key: StepKey
+    completed_count: int
+    overdue_count: int
 
 
 class ShardUpdate(Message, frozen=True):
@@ -249,6 +267,6 @@ class StoreResult(Message, frozen=True):
     error_message: str = ""
 
 
-TrainingMessage = AssignMembers | StartStep
+TrainingMessage = AssignMembers | StartStep | CloseStep
 OrchestratorMessage = StartEpoch | UpdateControl | UpdateRoutes | StartTraining | TrainingMessage | StoreSteps
-WorkerMessage = WorkerStatus | ShardUpdate | ShardScores | EpochFailed | StoreResult
+WorkerMessage = WorkerStatus | ShardProgress | ShardUpdate | ShardScores | EpochFailed | StoreResult

@@ -1,0 +1,167 @@
+"""When a request to a node is hedged, and when a step closes without it. See journal/step-deadline.md.
+
+A visit that waits for a core is slow, but the others keep finishing meanwhile. A node that has stopped also
+leaves a ping unanswered. So a request is overdue once the step has lasted its expected duration, and for a
+grace period neither a pong has arrived nor another visit has finished. Each worker reports when only overdue
+visits remain, and the leader closes the step if they are few. All of these times follow the step's duration.
+
+Otherwise a request ends with its timeout, or once its node has been silent for min_deadline_seconds.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from guildhall.formats.wire.step_messages import StartStep
+from guildhall.scheduling.durations import MAX_ROUND_TRIP_SECONDS
+
+# A step and the two before it together close without at most the inverse of this of the visits of one step.
+VISITS_PER_OVERDUE_VISIT = 110
+COUNTED_STEP_COUNT = 2
+# The grace period is this many times one visit's share of the step. Nodes then cost the same fraction of the
+# time in a cooperative of any size, because their failures are in proportion to their number.
+GRACE_VISIT_COUNT = 150
+# A node that has missed a step is not overdue in this many visits, so jitter costs it few of them.
+EXEMPT_VISIT_COUNT = 48
+# A worker pings its last visits, which are the inverse of this of all.
+TAIL_DIVISOR = 8
+# In expected visits. A split visit has two requests, so each takes about half of one.
+LOCAL_HEDGE_FACTOR = 1.25
+SPLIT_HEDGE_FACTOR = 1.0
+HEDGE_MARGIN_SECONDS = 0.005
+# A request fails once it exceeds the expected visit by min_deadline_seconds, and by this many typical visits
+# of its size.
+TIMEOUT_FACTOR = 3.0
+# Stands in for the round trip of a member without an estimate.
+UNKNOWN_ROUND_TRIP_SECONDS = 0.25
+MIN_TOLERANCE_SECONDS = 0.1
+REQUEST_PING_INTERVAL_SECONDS = 0.25
+# A ping may wait for the transfer of a request, and its answer for that of a reply.
+SILENCE_ROUND_TRIP_COUNT = 2
+
+
+class Timers(NamedTuple):
+    expected_seconds: float
+    # The part of it that is spent between the hosts. Infinite if it is unknown.
+    round_trip_seconds: float
+    hedge_seconds: float
+    timeout_seconds: float
+    # For the answer to a ping: until the request is overdue, and until it fails. Both may be infinite.
+    overdue_seconds: float
+    silence_seconds: float
+    # A node is avoided while its pings take this much longer than a sibling's.
+    tolerance_seconds: float
+
+    @property
+    def ping_interval_seconds(self) -> float:
+        return REQUEST_PING_INTERVAL_SECONDS if self.silence_seconds < math.inf else math.inf
+
+    @property
+    def is_link_bound(self) -> bool:
+        """A ping ahead of such a request shows that the node has stopped, long before the reply is due."""
+        return self.expected_seconds / 2 < self.round_trip_seconds < MAX_ROUND_TRIP_SECONDS
+
+    def compute_pong_hedge_seconds(self, ping_seconds: float) -> float:
+        """Return hedge_seconds for such a ping. ping_seconds is how long the node's previous one took."""
+        seconds = self.expected_seconds - self.round_trip_seconds + LOCAL_HEDGE_FACTOR * ping_seconds
+        return LOCAL_HEDGE_FACTOR * seconds + HEDGE_MARGIN_SECONDS
+
+
+@dataclass
+class StepProgress:
+    """Of one worker's visits in one step."""
+
+    # Infinite if the step cannot close early.
+    grace_seconds: float = math.inf
+    start_time: float = math.inf
+    # When a visit last finished, and since when only the last visits have been running.
+    finish_time: float = -math.inf
+    tail_time: float = math.inf
+
+
+class TimerSettings:
+    """Outlives epochs, and uses the previous leader's estimates until a new leader has its own.
+
+    sample_seconds bounds the time that one core needs for a sample. In a cluster's first step, the whole
+    batch at that speed stands in for the typical visit, until record_half_of_visits replaces it.
+    """
+
+    def __init__(
+        self, min_deadline_seconds: float, max_deadline_seconds: float, sample_seconds: float
+    ) -> None:
+        self.is_measured = False
+        self.grace_seconds = math.inf
+        self._min_deadline_seconds = min_deadline_seconds
+        self._max_deadline_seconds = max_deadline_seconds
+        self._sample_seconds = sample_seconds
+        self._typical_seconds = 0.0
+        self._typical_size = math.inf
+        # The current plan, followed by the last one with estimates of an earlier epoch.
+        self._plans: list[StartStep] = []
+
+    def start_step(self, plan: StartStep) -> None:
+        earlier_plans = [each for each in self._plans if each.key.epoch != plan.key.epoch]
+        self._plans = [plan, *[each for each in earlier_plans if each.typical_visit_seconds][:1]]
+        self.is_measured |= plan.typical_visit_seconds > 0
+        self.grace_seconds = plan.grace_seconds or self.grace_seconds
+        if self.is_measured:
+            self._typical_seconds = plan.typical_visit_seconds or self._typical_seconds
+            self._typical_size = plan.typical_visit_size or self._typical_size
+        else:
+            self._typical_seconds = plan.batch_size * self._sample_seconds
+
+    def record_half_of_visits(self, elapsed_seconds: float) -> None:
+        """Call this if not is_measured, when half of the worker's visits of the step have finished."""
+        self._typical_seconds = elapsed_seconds
+
+    def compute_timers(self, member_index: int, *, is_local: bool) -> Timers:
+        typical_seconds = self._typical_seconds
+        expected_seconds, round_trip_seconds = next(
+            (
+                (plan.visit_seconds[member_index], plan.round_trip_seconds[member_index])
+                for plan in self._plans
+                if member_index < len(plan.visit_seconds) and plan.visit_seconds[member_index]
+            ),
+            (typical_seconds + UNKNOWN_ROUND_TRIP_SECONDS, math.inf),
+        )
+        size_factor = max(1.0, self._plans[0].visit_sizes[member_index] / self._typical_size)
+        scaled_seconds = size_factor * typical_seconds
+        timeout_seconds = max(self._max_deadline_seconds, (1 + TIMEOUT_FACTOR) * scaled_seconds)
+        if self.is_measured:
+            slack_seconds = max(self._min_deadline_seconds, TIMEOUT_FACTOR * scaled_seconds)
+            timeout_seconds = min(timeout_seconds, expected_seconds + slack_seconds)
+        hedge_factor = LOCAL_HEDGE_FACTOR if is_local else SPLIT_HEDGE_FACTOR
+        transfer_seconds = SILENCE_ROUND_TRIP_COUNT * size_factor * round_trip_seconds
+        silence_seconds = self._min_deadline_seconds + transfer_seconds
+        if REQUEST_PING_INTERVAL_SECONDS + silence_seconds >= timeout_seconds:
+            silence_seconds = math.inf
+        return Timers(
+            expected_seconds,
+            round_trip_seconds,
+            min(hedge_factor * expected_seconds + HEDGE_MARGIN_SECONDS, timeout_seconds),
+            timeout_seconds,
+            self.grace_seconds + round_trip_seconds,
+            silence_seconds,
+            2 * typical_seconds + MIN_TOLERANCE_SECONDS,
+        )
+
+
+def compute_grace_seconds(step_seconds: float, visit_count: int) -> float:
+    """Return StartStep.grace_seconds."""
+    can_close_early = visit_count >= VISITS_PER_OVERDUE_VISIT
+    return GRACE_VISIT_COUNT * step_seconds / visit_count if can_close_early else math.inf
+
+
+class StepCloser:
+    """The leader's part. A node that was only paused can also miss the next steps, so those count it too."""
+
+    def __init__(self) -> None:
+        self._recent_counts: deque[int] = deque(maxlen=COUNTED_STEP_COUNT)
+
+    def record_step(self, late_count: int) -> None:
+        self._recent_counts.append(late_count)
+
+    def can_close_step(self, completed_count: int, overdue_count: int) -> bool:
+        missing_count = overdue_count + sum(self._recent_counts)
+        return overdue_count > 0 and missing_count * VISITS_PER_OVERDUE_VISIT <= completed_count

@@ -1,0 +1,159 @@
+"""A step closes without nodes that have stopped, and waits for those that are only queued or busy."""
+
+import math
+
+import pytest
+
+from guildhall.accounting.entries import Reason
+from guildhall.formats.wire.agent_messages import Pong
+from guildhall.formats.wire.step_messages import ShardProgress, StepKey, WorkerStatus
+from guildhall.scheduling.deadlines import StepCloser, compute_grace_seconds
+from tests.support.worker import WorkerHarness
+
+MEMBER_IDS = [f"member-{index}" for index in range(16)]
+LINKS = [(member_id, "first") for member_id in MEMBER_IDS]
+
+
+def create_worker():
+    """Each member has one connected node."""
+    worker = WorkerHarness(MEMBER_IDS)
+    for member_id in MEMBER_IDS:
+        worker.disconnect_agent((member_id, "second"))
+    return worker
+
+
+def start_step(worker, silent_links, scale=1, **fields):
+    worker.silent_links = set(silent_links)
+    defaults = {
+        "grace_seconds": 0.03 * scale,
+        "typical_visit_seconds": 0.05 * scale,
+        "visit_seconds": (0.05 * scale,) * 16,
+        "round_trip_seconds": (0.001,) * 16,
+        "local_flags": bytes([1] * 16),
+    }
+    worker.start_step(**defaults | fields)
+
+
+def list_overdue_counts(worker):
+    return [report.overdue_count for report in worker.list_actions(ShardProgress)]
+
+
+def close_step(worker):
+    worker.perform_actions(worker.shard.close_step(StepKey(1, worker.step), worker.now))
+
+
+def finish_step(worker):
+    """Return the reason of the first member."""
+    return worker.finish_step()[MEMBER_IDS[0]].verdict.reason
+
+
+def answer_requests(worker, link, message_type=object):
+    for item in [each for each in worker.unanswered if each[0] == link and isinstance(each[1], message_type)]:
+        worker.unanswered.remove(item)
+        worker.deliver_reply(*item)
+
+
+def miss_step(worker):
+    start_step(worker, LINKS[:1])
+    worker.advance_time(0.07)
+    close_step(worker)
+    assert finish_step(worker) == Reason.LATE
+
+
+@pytest.mark.parametrize("scale", [1, 10])
+def test_stopped_node_is_overdue_after_a_time_that_follows_the_step(scale):
+    worker = create_worker()
+    start_step(worker, LINKS[:1], scale)
+    worker.advance_time(0.04 * scale)
+    close_step(worker)
+    assert not list_overdue_counts(worker) and not worker.shard.is_complete
+
+    worker.advance_time(0.02 * scale)
+    assert worker.list_actions(ShardProgress) == [ShardProgress(StepKey(1, 0), 15, 1)]
+    assert not worker.shard.is_complete
+    close_step(worker)
+    assert finish_step(worker) == Reason.LATE
+
+
+@pytest.mark.parametrize(("scale", "interval_seconds"), [(1, 0.02), (40, 0.2)])
+def test_queued_visits_that_answer_no_ping_are_not_late_while_others_finish(scale, interval_seconds):
+    worker = create_worker()
+    start_step(worker, LINKS, scale)
+    for link in reversed(LINKS):
+        worker.advance_time(interval_seconds)
+        answer_requests(worker, link)
+
+    assert list_overdue_counts(worker) == [0]
+    assert {decision.verdict.reason for decision in worker.finish_step().values()} == {Reason.NONE}
+
+
+def test_node_that_answers_a_ping_before_the_step_closes_is_awaited():
+    worker = create_worker()
+    start_step(worker, LINKS[:1])
+    worker.advance_time(0.07)
+    answer_requests(worker, LINKS[0], Pong)
+    close_step(worker)
+    worker.advance_time(0.5)
+    worker.answer_requests()
+    assert finish_step(worker) == Reason.NONE
+
+
+def test_paused_node_returns_at_once_and_is_awaited_the_next_time():
+    worker = create_worker()
+    miss_step(worker)
+    worker.advance_time(0.2)
+    worker.answer_requests()
+    worker.advance_time(0.02)
+    assert not any(
+        MEMBER_IDS[0] not in each.message.ready_member_ids for each in worker.list_actions(WorkerStatus)
+    )
+
+    start_step(worker, LINKS[:1])
+    worker.advance_time(0.5)
+    assert not list_overdue_counts(worker)
+    worker.answer_requests()
+    assert finish_step(worker) == Reason.NONE
+
+
+def test_delayed_node_counts_as_distant_only_after_many_times_its_delay():
+    worker = create_worker()
+    miss_step(worker)
+    for seconds, expected_reason in (20, Reason.UNRESPONSIVE), (5, Reason.NONE):
+        worker.advance_time(seconds)
+        worker.deliver_reply(LINKS[0], Pong(worker.now - 1.5))
+        start_step(worker, LINKS[:1])
+        worker.advance_time(1.5 * (expected_reason == Reason.NONE))
+        answer_requests(worker, LINKS[0], worker.list_attempts(MEMBER_IDS[1])[0].reply_type)
+        assert finish_step(worker) == expected_reason
+
+
+def test_member_that_was_late_at_another_worker_costs_no_second_wait():
+    worker = create_worker()
+    start_step(worker, LINKS[:1], late_steps={0: -1, 1: -1})
+    reasons = [decision.verdict.reason for decision in worker.finish_step().values()]
+    assert reasons == [Reason.UNRESPONSIVE] + [Reason.NONE] * 15
+
+
+def test_stopped_node_on_a_slow_link_is_hedged_before_its_reply_is_due():
+    worker = WorkerHarness()
+    fields = {"visit_seconds": (0.42, 0.05), "round_trip_seconds": (0.4, 0.001), "local_flags": bytes([1, 1])}
+    session = worker.run_step(**fields)["archive"].attempt.session
+    session.ping_seconds = 0.06
+    worker.advance_time(0.01)
+    worker.silent_links = {session.link}
+    worker.start_step(**fields)
+    worker.advance_time(0.11)
+    assert not worker.shard.is_complete
+    worker.advance_time(0.03)
+    assert worker.finish_step()["archive"].attempt.session is not session
+
+
+def test_steps_close_without_less_than_one_percent_of_their_visits():
+    closer = StepCloser()
+    assert [closer.can_close_step(376, count) for count in (0, 1, 3, 4)] == [False, True, True, False]
+    closer.record_step(3)
+    closer.record_step(0)
+    assert not closer.can_close_step(376, 1)
+    closer.record_step(0)
+    assert closer.can_close_step(376, 3)
+    assert compute_grace_seconds(0.1, 100) == math.inf
