@@ -80,14 +80,16 @@ class Planner:
             is_local |= nodes.has_share_node
             pairs = zip(indexes.tolist(), compute_norm_discounts(*inputs).tolist(), strict=True)
             norm_discounts = {index: discount for index, discount in pairs if discount}
+        base_quotas = [quota for quota in allocation.quotas.values() if quota]
+        mean_quota = sum(base_quotas) / max(1, len(base_quotas))
         late_steps, self.late_steps = self.late_steps, {}
         return StartStep(
             key=StepKey(self._membership.epoch, step),
             control_sequence=control.sequence,
             committed_version=committed_version,
             learning_rate=get_learning_rate(control.policy, step),
-            validation_draw=create_draw(control, self._draw_generator, estimate.step_seconds),
-            batch_size=sum(allocation.quotas.values()),
+            validation_draw=create_draw(control, self._draw_generator, estimate.step_seconds, mean_quota),
+            batch_size=sum(base_quotas),
             typical_visit_seconds=estimate.typical_visit_seconds,
             reasons=reasons,
             quotas=tuple(quotas.tolist()),
