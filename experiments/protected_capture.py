@@ -31,11 +31,12 @@ from guildhall.cluster.generation import complete_new_model
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import ClusterSpec, MemberSpec, format_member_id
 from guildhall.config import Disclosure, FileSource
-from guildhall.custodian.core import CheckJob
+from guildhall.custodian.core import CustodianCore
+from guildhall.custodian.jobs import CheckJob
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Example, encode_examples
-from guildhall.protection.collection import ShareCollector
-from guildhall.protection.sealing import open_seed
+from guildhall.worker.release import ROW_LENGTH, SumRelease
+from guildhall.worker.shares import ShareCollector
 
 TARGET_COUNT = 8
 ROWS_PER_MEMBER = 1024
@@ -56,61 +57,69 @@ class Recorder:
 
 
 def install_worker_hooks(recorder: Recorder) -> None:
-    accept_share = ShareCollector._accept_share
+    submit_share, create_results = ShareCollector._submit_share, ShareCollector.create_results
+    row_counts: dict[int, int] = {}
 
-    def record_share(collector: ShareCollector, pending: Any, products: Any, norm: float) -> None:
-        index = pending.context.member_index
-        share = pending.share if index < TARGET_COUNT else ()
-        values = {"share": share, "products": products, "norm": norm, "row_count": pending.row_count}
-        recorder.save_record(collector._plan.key, f"worker-{index}", **values)
-        accept_share(collector, pending, products, norm)
+    def record_row_count(collector: ShareCollector, share: Any, context: Any, seed: bytes, count: int) -> Any:
+        row_counts[context.member_index] = count
+        return submit_share(collector, share, context, seed, count)
 
-    mock.patch.object(ShareCollector, "_accept_share", record_share).start()
+    def record_shares(collector: ShareCollector) -> Any:
+        rows = np.frombuffer(collector.custodian_products).reshape(-1, ROW_LENGTH)
+        for (index, submitted), row in zip(sorted(collector._submitted.items()), rows, strict=False):
+            recorder.save_record(
+                collector._plan.key,
+                f"worker-{index}",
+                share=submitted.share if index < TARGET_COUNT else (),
+                products=submitted.products + row[:-1],
+                norm=row[-1],
+                row_count=row_counts[index],
+            )
+        return create_results(collector)
+
+    mock.patch.object(ShareCollector, "_submit_share", record_row_count).start()
+    mock.patch.object(ShareCollector, "create_results", record_shares).start()
     install_sum_hook(recorder)
 
 
 def install_sum_hook(recorder: Recorder) -> None:
-    add_sum = ShareCollector.add_released_sum
+    add_sum = SumRelease.add_sum
 
-    async def record_sum(
-        collector: ShareCollector, indexes: Any, sums: Any, salt: bytes, weight: int, total: Any
-    ) -> Any:
+    def record_sum(release: SumRelease, share_total: Any, weight: int, total: Any) -> Any:
         released_sum = np.zeros_like(total)
-        if noise := await add_sum(collector, indexes, sums, salt, weight, released_sum):
-            recorder.save_record(collector._plan.key, "sum", units=released_sum / collector._unit)
+        noise = add_sum(release, share_total, weight, released_sum)
+        recorder.save_record(release._plan.key, "sum", units=released_sum / release._step_unit)
         total += released_sum
         return noise
 
-    mock.patch.object(ShareCollector, "add_released_sum", record_sum).start()
+    mock.patch.object(SumRelease, "add_sum", record_sum).start()
 
 
 def install_custodian_hook(recorder: Recorder) -> None:
-    check_shares = CheckJob.check_shares
-    random_seeds: dict[str, bytes] = {}
+    set_basis, check_share = CustodianCore.set_basis, CheckJob._check_share
 
-    def record_request(job: CheckJob) -> None:
-        step = job.request.step
-        if basis := job.request.basis:
-            random_seeds[job.worker_name] = basis.random_seed
-            # Every worker sends the same directions.
-            if job.worker_name == "worker-0":
-                rows = np.frombuffer(basis.directions, np.float32).reshape(-1, basis.parameter_count)
-                recorder.save_record(step, "basis", directions=rows, fingerprint_seed=basis.fingerprint_seed)
-        for share in job.request.shares:
-            if (index := share.context.member_index) < TARGET_COUNT:
-                seeds = open_seed(share.sealed_seed, job.private_key, step, share.context)
-                recorder.save_record(
-                    step,
-                    f"custodian-{index}",
-                    seed=bytearray(seeds.mask),
-                    noise_seed=bytearray(seeds.noise),
-                    noise_deviation=share.context.noise_deviation,
-                    random_seed=bytearray(random_seeds[job.worker_name]),
-                    random_products=share.random_products,
-                )
-        check_shares(job)
+    def record_basis(core: CustodianCore, request: Any, coordinator_name: str) -> None:
+        basis = request.basis
+        rows = np.frombuffer(basis.directions, np.float32).reshape(-1, basis.parameter_count)
+        recorder.save_record(request.step, "basis", directions=rows, fingerprint_seed=basis.fingerprint_seed)
+        set_basis(core, request, coordinator_name)
 
-    mock.patch.object(CheckJob, "check_shares", record_request).start()
+    def record_share(job: CheckJob, share: Any, random_seed: bytes) -> Any:
+        accepted = check_share(job, share, random_seed)
+        if accepted and (index := share.context.member_index) < TARGET_COUNT:
+            recorder.save_record(
+                job.step,
+                f"custodian-{index}",
+                seed=bytearray(accepted.seeds.mask),
+                noise_seed=bytearray(accepted.seeds.noise),
+                context=bytearray(msgspec.msgpack.encode(share.context)),
+                random_seed=bytearray(random_seed),
+                random_products=share.random_products,
+            )
+        return accepted
+
+    mock.patch.object(CustodianCore, "set_basis", record_basis).start()
+    mock.patch.object(CheckJob, "_check_share", record_share).start()
 
 
 def run_recorded_agent(config_path: Path) -> None:

@@ -16,16 +16,16 @@ from experiments.step_recovery import ModelName, Training, draw_batch, list_toke
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.noise_floor import get_min_sample_count
+from guildhall.codecs import shares
 from guildhall.data.batch import Batch
-from guildhall.formats.wire.custodian_messages import Basis
 from guildhall.learning import curvature
 from guildhall.learning.step_scoring import evaluate_part
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update, compute_scale
 from guildhall.learning.validation_pool import combine_parts, split_draw
 from guildhall.models.factory import build_model
-from guildhall.protection import shares
-from guildhall.protection.projections import Floats, Projector
+from guildhall.protection.key_streams import expand_mask_bits
+from guildhall.protection.projections import Floats, RandomRows
 
 PEER_QUOTA = 32
 DRAW_SIZE = 256
@@ -50,22 +50,21 @@ class ProtectedStep:
             for each in seeds
         ]
         directions = curvature.stack_directions(evaluation, rows)
-        projector = Projector(Basis(len(weights), 0, generator.bytes(32), directions.data))
+        factors = RandomRows(generator.bytes(32), len(weights))
         fingerprint_rows = Fingerprinter(0, len(weights)).signs * (np.arange(len(weights)) % 4 == np.c_[:4])
         random_rows = [
-            np.kron(*pair)[: len(weights)]
-            for pair in zip(projector.block_factors.T, projector.block.T, strict=True)
+            np.kron(*pair)[: len(weights)] for pair in zip(factors.block_factors, factors.block, strict=True)
         ]
         # Orthonormal bases of the directions in which each party learns an update.
         self.operator_basis = np.linalg.qr(np.vstack([fingerprint_rows, directions]).T.astype(np.float64))[0]
-        self.custodian_basis = np.linalg.qr(np.array(random_rows).T)[0]
+        self.custodian_basis = np.linalg.qr(np.array(random_rows, np.float64).T)[0]
 
     def compute_units(self, batch: Batch) -> Floats:
         """Unrounded, because the decoder is not tuned for rounding errors and would understate the result."""
         training, rate = self._training, self._training.policy.learning_rate
         gradient = run_visit(training.model, training.weights, batch)
         update = build_update(gradient, self.scale, training.policy, rate, len(batch), self.batch_size)
-        return update.astype(np.float64) / shares.compute_unit(rate, self.batch_size)
+        return update.astype(np.float64) / shares.compute_step_unit(rate, self.batch_size)
 
     def sum_peers(self, sample_count: int) -> Floats:
         batch = draw_batch(self._public, sample_count, self._generator)
@@ -74,15 +73,22 @@ class ProtectedStep:
 
     def list_views(self, private: Batch) -> dict[str, Floats]:
         units = self.compute_units(private)
-        share, seed = shares.split_update(units.round().astype(np.int32))
+        share_format = shares.choose_share_format(
+            self._training.policy.learning_rate, self.batch_size, len(private), 0
+        )
+        noise = np.float32(share_format.noise_deviation) * self._generator.standard_normal(
+            len(units), np.float32
+        )
+        mask_bits = expand_mask_bits(self._generator.bytes(32), len(units))
+        rounded = shares.round_with_noise(units.astype(np.float32), noise, share_format.unit_multiple)
         released_sum = units + self.sum_peers(self.batch_size - len(private))
         views = {
             "unprotected": units,
-            "operator: share": share,
+            "operator: share": shares.subtract_mask(rounded, mask_bits),
             "operator: products": self.operator_basis @ (units @ self.operator_basis),
             "operator: sum": released_sum,
             "operator: sum minus a retry without the member": released_sum - self.sum_peers(self.batch_size),
-            "custodian: mask": shares.expand_mask(seed, len(units)),
+            "custodian: mask": shares.create_custodian_share(mask_bits, noise, np.empty_like(noise)),
             "custodian: products": self.custodian_basis @ (units @ self.custodian_basis),
         }
         return {name: np.asarray(view, np.float64) for name, view in views.items()}
@@ -144,12 +150,10 @@ def measure_protected_recovery(
     for quota in quotas:
         counts: defaultdict[str, Floats] = defaultdict(lambda: np.zeros((trial_count, 2, 2)))
         scores: defaultdict[tuple[str, bool], list[float]] = defaultdict(list)
-        total_magnitudes = []
         for trial in range(trial_count):
             step = ProtectedStep(training, public, generator)
             private, absent = (draw_batch(supply.held_out, quota, generator) for _ in range(2))
             views = step.list_views(private)
-            total_magnitudes.append(np.abs(views["unprotected"]).sum())
             for name, view in views.items():
                 if not name.startswith(view_prefix):
                     continue
@@ -173,8 +177,6 @@ def measure_protected_recovery(
         for party in "operator", "custodian":
             auc = np.mean(np.array(scores[party, True])[:, None] > np.array(scores[party, False]))
             print(f"{quota=} {party=} membership_auc={auc:.2f}")
-        exposed_count = np.mean(total_magnitudes) / shares.MASK_RANGE
-        print(f"{quota=} {exposed_count=:.2f} parameter_count={model.parameter_count}", flush=True)
 
 
 if __name__ == "__main__":

@@ -26,14 +26,14 @@ from experiments.step_recovery import COMMON_TOKEN_COUNT, list_tokens
 from guildhall.accounting.entries import FINGERPRINT_SIZE
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.custodian.jobs import expand_share
 from guildhall.data.batch import decode_batch
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.custodian_messages import Basis
+from guildhall.formats.wire.custodian_messages import ShareContext
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.models.factory import build_model
-from guildhall.protection.noise import expand_noise_units
-from guildhall.protection.projections import Floats, Projector
-from guildhall.protection.shares import expand_mask
+from guildhall.protection.projections import Floats, RandomRows
+from guildhall.protection.sealing import ShareSeeds
 from guildhall.system.runtime import configure_allocator
 
 LAYER_NAME = "encoder.blocks.0.feed_forward_output"
@@ -179,24 +179,24 @@ def read_views(directory: Path, indexes: Iterable[int]) -> dict[ViewKey, Floats]
         worker, custodian = (
             dict(np.load(directory / f"{role}-{index}.npz")) for role in ("worker", "custodian")
         )
-        mask = expand_mask(custodian["seed"].tobytes(), length)
-        # Together, the two parties have the update without its noise.
-        units = worker["share"] + mask
-        noise_seed, deviation = custodian["noise_seed"].tobytes(), float(custodian["noise_deviation"])
-        noise = expand_noise_units(noise_seed, StepKey(epoch, step), index, length, deviation)
-        projector = Projector(
-            Basis(length, fingerprint_seed, custodian["random_seed"].tobytes(), directions.data)
-        )
-        random_products = custodian["random_products"] + projector.project_share(mask).random_products
+        context = msgspec.msgpack.decode(custodian["context"].tobytes(), type=ShareContext)
+        seeds = ShareSeeds(custodian["seed"].tobytes(), custodian["noise_seed"].tobytes())
+        random_rows = RandomRows(custodian["random_seed"].tobytes(), length)
+        mask = random_rows.allocate_vector()
+        share = expand_share(StepKey(epoch, step), context, seeds, mask[:length])
+        random_products = custodian["random_products"] + random_rows.multiply_vector(mask)
+        # Together, the two parties have the update without its noise, but with its rounding error.
+        units = worker["share"] + mask[:length]
         # A record that is paired with the wrong basis would decode to nothing, and so look private.
-        np.testing.assert_allclose(worker["products"], rows @ (units + noise), atol=1)
-        np.testing.assert_allclose(random_products, projector.project_share(units).random_products, atol=1)
+        expected_products = context.unit_multiple * rows @ (worker["share"] + share)
+        np.testing.assert_allclose(worker["products"], expected_products, atol=1)
+        np.testing.assert_allclose(random_products, random_rows.multiply_share(units), atol=0.1 * length**0.5)
         # The random rows are nearly orthogonal.
-        blocks = (projector.block_factors * random_products) @ projector.block.T
+        blocks = (random_rows.block_factors.T * random_products) @ random_rows.block
         views["both shares", index] = units
         views["operator: share", index] = worker["share"]
         views["operator: products", index] = np.linalg.solve(gram_matrix, worker["products"]) @ rows
-        views["custodian: mask", index] = mask
+        views["custodian: mask", index] = mask[:length]
         views["custodian: products", index] = blocks.ravel()[:length]
     return {key: np.asarray(view, np.float64) for key, view in views.items()}
 

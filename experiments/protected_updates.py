@@ -12,10 +12,10 @@ from guildhall.accounting.noise_floor import compute_deviation, compute_weight, 
 from guildhall.accounting.records import SupplementaryNoise
 from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
 from guildhall.formats.weights import Vector
+from guildhall.formats.wire.custodian_messages import RANDOM_PRODUCT_COUNT
 from guildhall.learning import curvature
 from guildhall.learning.vectors import compute_norm
 from guildhall.models.flat import FlatModel
-from guildhall.protection.projections import RANDOM_PRODUCT_COUNT
 
 
 def create_directions(

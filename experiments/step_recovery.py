@@ -39,7 +39,7 @@ from guildhall.learning.update import (
 )
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
-from guildhall.protection.noise import add_noise, compute_noise_deviation
+from guildhall.protection.noise import compute_noise_deviation, expand_noise
 
 ModelName = Literal["standin", "minilm", "minilm-all-layers"]
 MINILM_FIELDS: dict[str, Any] = {
@@ -91,7 +91,9 @@ class Training:
             )
             if noise_generator:
                 deviation = compute_noise_deviation(self.policy.learning_rate, len(batch), quota, 0)
-                add_noise(update, noise_generator.bytes(32), StepKey(0, 0), start // quota, deviation)
+                update += expand_noise(
+                    noise_generator.bytes(32), StepKey(0, 0), start // quota, len(update), deviation
+                )
             self.fingerprints.append(self.fingerprinter.compute_fingerprint(update))
             total += update
         next_weights = self.weights + total

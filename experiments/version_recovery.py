@@ -39,13 +39,13 @@ from guildhall.accounting.records import decode_record
 from guildhall.cli.main import main
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import ClusterSpec
+from guildhall.codecs.shares import compute_step_unit
 from guildhall.config import AgentConfig, Disclosure, FileSource, load_config
 from guildhall.formats.entries import decode_entries
 from guildhall.formats.weights import Vector, decode_checkpoint, decode_weights
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.update import advance_checkpoint, compute_scale
 from guildhall.member.verification import verify_entry
-from guildhall.protection.shares import compute_unit
 from guildhall.system.runtime import configure_allocator
 
 app = typer.Typer()
@@ -116,7 +116,7 @@ def infer_gradients(directory: Path) -> tuple[list[Vector], dict[str, list[Vecto
             if (path := directory / f"records/{record.step:06d}-{record.epoch}/sum.npz").exists():
                 units = np.load(path)["units"]
                 views["operator"].append(
-                    np.float32(-compute_unit(rate, record.batch_size)) * units / step_sizes
+                    np.float32(-compute_step_unit(rate, record.batch_size)) * units / step_sizes
                 )
         checkpoint = advance_checkpoint(
             checkpoint,

@@ -8,18 +8,18 @@ from msgspec.structs import replace
 from guildhall.accounting.enforced_profiles import ClaimedProfile
 from guildhall.accounting.profiles import MaxSkillGain, MaxUpdateNorm
 from guildhall.agent.shares import ShareRunner
+from guildhall.codecs.shares import compute_step_unit
 from guildhall.config import SyntheticSource
 from guildhall.custodian.core import CustodianCore
+from guildhall.custodian.jobs import expand_share
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.errors import PermissionDeniedError
 from guildhall.formats.wire import agent_messages as messages
-from guildhall.formats.wire.custodian_messages import ShareContext
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.models import local_copies
 from guildhall.models.factory import build_model
 from guildhall.protection.noise import compute_noise_deviation
-from guildhall.protection.sealing import open_seed
-from guildhall.protection.shares import compute_unit, expand_mask
+from guildhall.protection.shares import create_share_context
 from guildhall.transport.certificates import Authority
 from tests.support.models import create_small_spec
 from tests.support.protection import AUTHORITY, CUSTODIAN_KEY
@@ -111,14 +111,16 @@ def test_node_limits_its_update_to_a_fraction_of_the_floor_that_it_seals(
 
     reply = runner.run_request(request)
 
-    sample_deviation = 0.9 * 0.003 / 64**0.5 / compute_unit(0.003, 64)
-    context = ShareContext(0, sample_count * 10**6, floor_count * 10**6, sample_deviation, min_member_count=5)
-    seeds = open_seed(reply.sealed_seed, core._private_key, StepKey(1, 0), context)
-    update = np.frombuffer(reply.share, np.int32) + expand_mask(seeds.mask, model.parameter_count)
-    floor_deviation = sample_deviation * floor_count**0.5
-    assert np.sqrt(np.mean(update.astype(float) ** 2)) == pytest.approx(
-        expected_ratio * floor_deviation, rel=1e-3
+    context = create_share_context(
+        model.spec, 0.003, 64, member_index=0, row_count=sample_count, discount=0, min_member_count=5
     )
+    assert context.terms == (sample_count * 10**6, floor_count * 10**6)
+    seeds = core._opener.open_seed(reply.sealed_seed, StepKey(1, 0), context)
+    expand_share(StepKey(1, 0), context, seeds, update := np.empty(model.parameter_count, np.float32))
+    update += np.frombuffer(reply.share, np.int16)
+    unit = context.unit_multiple * compute_step_unit(0.003, 64)
+    floor_deviation = 0.9 * 0.003 * (floor_count / 64) ** 0.5 / unit
+    assert np.sqrt(np.mean(update**2) - 1 / 12) == pytest.approx(expected_ratio * floor_deviation, rel=0.01)
 
 
 def test_rules_decide_on_the_update_with_noise_that_is_new_in_each_reply(model, runner):
@@ -138,7 +140,7 @@ def test_protected_node_refuses_another_custodian(model, runner):
 
 @pytest.mark.parametrize(("rule", "is_vetoed"), [(MaxUpdateNorm(0), True), (MaxSkillGain("missing"), False)])
 def test_update_that_does_not_pass_the_requests_rules_stays_on_the_node(model, runner, rule, is_vetoed):
-    assert runner.run_request(create_request(model)).share.nbytes == 4 * model.parameter_count
+    assert runner.run_request(create_request(model)).share.nbytes == 2 * model.parameter_count
 
     reply = runner.run_request(create_request(model, rules=(MaxUpdateNorm(1e6), rule)))
 

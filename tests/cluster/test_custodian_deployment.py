@@ -15,9 +15,9 @@ from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import CustodianConfig, Endpoint, WorkerConfig, load_config, write_config
 from guildhall.errors import InvalidInputError
 from guildhall.protection.credentials import create_custodian_directory, read_custodian_key
-from guildhall.protection.links import CustodianLinks
 from guildhall.protection.sealing import verify_session_key
 from guildhall.transport.certificates import Authority, load_key_pair, read_certificates
+from guildhall.worker.custodian_links import CustodianLinks
 from tests.support.commands import GUILDHALL_COMMAND, run_guildhall
 from tests.support.docs import REPOSITORY_DIRECTORY
 

@@ -6,7 +6,6 @@ import pytest
 from experiments.step_recovery import Training
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.data.synthetic import create_validation_set
-from guildhall.formats.wire.custodian_messages import Basis
 from guildhall.learning.curvature import (
     CURVATURE_DIRECTION_COUNT,
     compute_curvature_direction,
@@ -20,8 +19,8 @@ from guildhall.learning.traversal import EncoderPass, run_visit
 from guildhall.learning.update import build_update, compute_scale
 from guildhall.learning.validation_pool import combine_parts, split_draw
 from guildhall.models.factory import build_model
-from guildhall.protection.projections import NORM_TOLERANCE_FACTOR, Projector, estimate_norm
-from guildhall.protection.shares import SEED_BYTES
+from guildhall.protection.key_streams import SEED_BYTES
+from guildhall.protection.projections import RandomRows, estimate_norm
 from tests.accounting.test_continuity import MAX_PERCENT_PER_STEP
 from tests.accounting.test_discounts import History
 from tests.learning import test_passes as passes
@@ -70,10 +69,10 @@ def test_activations_that_are_forged_from_one_row_per_label_are_discounted():
 
 
 def test_protected_update_of_150_percent_of_the_norm_limit_is_refused():
-    update = np.random.default_rng(0).integers(-1000, 1000, 4096, np.int32)
+    update = np.random.default_rng(0).integers(-1000, 1000, 4096, np.int16)
     max_norm = np.linalg.norm(update) / 1.5
-    projector = Projector(Basis(len(update), 0, bytes(SEED_BYTES), np.zeros(len(update), np.float32).data))
-    assert estimate_norm(projector.project_share(update).random_products) > NORM_TOLERANCE_FACTOR * max_norm
+    products = RandomRows(bytes(SEED_BYTES), len(update)).multiply_share(update)
+    assert estimate_norm(products, len(update), max_norm) is None
 
 
 def test_distinct_texts_from_50_forms_are_not_discounted_as_repeats():

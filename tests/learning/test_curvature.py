@@ -15,6 +15,7 @@ from guildhall.learning.traversal import run_visit
 from guildhall.learning.validation_pool import combine_parts, split_draw
 from guildhall.models.factory import build_model
 from guildhall.testing.checks.reference_curvature import ProtectedScoring
+from guildhall.testing.checks.reference_rounding import Alternatives
 from tests.support.centralized import CentralizedModel
 from tests.support.models import create_small_spec
 
@@ -64,7 +65,9 @@ def test_recomputation_accepts_a_protected_score_and_refuses_a_lower_or_higher_o
     inputs = np.float64(weights), samples, draw_weights / 64
     scoring = ProtectedScoring(reference, step, *inputs, reference.compute_gradient(*inputs))
 
-    results = [scoring.find_other_score(update, score + error, 2e-7, 0.0) for error in (-1e-6, 0, 1e-6)]
+    results = [
+        scoring.find_other_score(update, score + error, 2e-7, Alternatives()) for error in (-1e-6, 0, 1e-6)
+    ]
 
     assert results == [pytest.approx(score, abs=2e-8), None, pytest.approx(score, abs=2e-8)]
     assert -evaluation.gradient @ update - score > 1e-5

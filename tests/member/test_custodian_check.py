@@ -3,7 +3,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from guildhall.formats.wire.agent_messages import MESSAGE_VERSION, Route
 from guildhall.member.preflight import run_preflight
-from guildhall.protection.sealing import create_session_key, format_custodian_key
+from guildhall.protection.sealing import SeedOpener, format_custodian_key
 from tests.support.file_node import FileNode, RecordingWorker, run_recording_worker
 
 PINNED_KEY, OTHER_KEY = (ec.derive_private_key(value, ec.SECP256R1()) for value in (2, 3))
@@ -16,7 +16,7 @@ PINNED_KEY, OTHER_KEY = (ec.derive_private_key(value, ec.SECP256R1()) for value 
 def test_preflight_compares_the_custodian_with_the_pinned_key(
     tmp_path, monkeypatch, authority_keys, expected_status
 ):
-    keys = None if authority_keys is None else tuple(create_session_key(key)[1] for key in authority_keys)
+    keys = None if authority_keys is None else tuple(SeedOpener(key).session_key for key in authority_keys)
 
     async def answer_preflight(_, connection):
         await connection.receive_message()

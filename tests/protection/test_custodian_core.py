@@ -1,105 +1,120 @@
+import asyncio
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.codecs.shares import MAX_UNITS
 from guildhall.custodian.core import CustodianCore
+from guildhall.custodian.server import CustodianServer
 from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError
-from guildhall.formats.wire.custodian_messages import ReleaseSum, ShareContext
+from guildhall.formats.wire.custodian_messages import ReleaseSum, SetBasis, ShareContext
 from guildhall.formats.wire.step_messages import StepKey
-from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise_units
-from guildhall.protection.projections import MAX_DIRECTION_COUNT, Projector
+from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
+from guildhall.protection.projections import MAX_DIRECTION_COUNT
 from guildhall.protection.sealing import verify_session_key
 from guildhall.transport.certificates import Authority
-from tests.support.protection import (
-    AUTHORITY,
-    CUSTODIAN_KEY,
-    NOISE_SEED,
-    STEP,
-    Submission,
-    check_shares,
-    create_basis,
-)
+from tests.support.protection import AUTHORITY, CUSTODIAN_KEY, NOISE_SEED, STEP, Submission, create_basis
 
-UPDATES = np.random.default_rng(0).integers(-1000, 1000, (3, 600))
+UPDATES = 2 * np.random.default_rng(0).integers(-50, 50, (3, 600))
+MAX_NORM = np.linalg.norm(UPDATES, axis=1).max()
+ALL_INVALID = dict.fromkeys(range(3), "INVALID")
 
 
-def release_sum(core, *indexes, salt=b""):
-    job = core.start_release(ReleaseSum(STEP, frozenset(indexes), salt))
-    job.compute_sum()
-    return np.frombuffer(job.result.data, np.int64)
+def release_all(submission, request=None):
+    submission.check_shares(request)
+    return submission.release_sum(step=request and request.step)
 
 
 def test_sum_is_released_once_and_no_later_request_reopens_its_step():
     submission = Submission(UPDATES)
-    core, request = submission.core, submission.request
-    assert all(check_shares(core, request))
 
-    assert (release_sum(core, 0, 1, 2) + np.sum(submission.shares, 0, np.int64) == UPDATES.sum(0)).all()
+    assert (submission.add_worker_shares(release_all(submission)) == UPDATES.sum(0)).all()
     with pytest.raises(ConflictError, match="is not open"):
-        release_sum(core, 0, 1, 2)
+        submission.release_sum()
     # Another epoch replaces the batch, and the first is still remembered.
-    check_shares(core, Submission(UPDATES, core=core, step=StepKey(2, 5)).request)
+    Submission(UPDATES, core=submission.core, step=StepKey(2, 5)).check_shares()
     with pytest.raises(ConflictError, match="is not open"):
-        check_shares(core, replace(request, shares=request.shares[:2]))
+        submission.check_shares()
 
 
 def test_noise_enters_the_products_and_the_sum_but_not_the_norm():
-    submission = Submission(UPDATES, max_norm=np.linalg.norm(UPDATES, axis=1).max(), noise_deviation=1e5)
-    noisy_updates = UPDATES + [expand_noise_units(NOISE_SEED, STEP, index, 600, 1e5) for index in range(3)]
-    noiseless = Submission(UPDATES)
-    expected_norms = [result.norm for result in check_shares(noiseless.core, noiseless.request)]
+    submission = Submission(UPDATES, max_norm=MAX_NORM, deviation=400)
+    expected_norms = np.frombuffer(release_all(Submission(UPDATES)).products).reshape(3, -1)[:, -1]
 
-    results = check_shares(submission.core, submission.request)
+    released = release_all(submission)
 
-    assert [result.norm for result in results] == pytest.approx(expected_norms)
-    for result, projection, update in zip(results, submission.projections, noisy_updates, strict=True):
-        expected = Projector(submission.basis).project_share(update).products
-        assert projection.products + result.products == pytest.approx(expected)
-    total = release_sum(submission.core, 0, 1, 2) + np.sum(submission.shares, 0, np.int64)
+    rows, updates = np.frombuffer(released.products).reshape(3, -1), submission.applied_updates
+    assert (updates - UPDATES).std() == pytest.approx(400, rel=0.1)
+    assert rows[:, -1] == pytest.approx(expected_norms, rel=0.01)
+    directions = np.asarray(submission.basis.directions, np.float64)
+    for products, update in zip(submission.products + rows[:, :-1], updates, strict=True):
+        fingerprint = Fingerprinter(0, 600).compute_fingerprint(update)
+        assert products == pytest.approx([*fingerprint, *directions @ update])
     seed = combine_seeds("custodian", dict.fromkeys(range(3), NOISE_SEED))
-    supplement = expand_noise_units(seed, STEP, SUPPLEMENT_INDEX, 600, 1e5 * 5**0.5)
-    assert (total == noisy_updates.sum(0) + supplement).all()
+    supplement = np.rint(expand_noise(seed, STEP, SUPPLEMENT_INDEX, 600, 400 * 5**0.5))
+    assert (submission.add_worker_shares(released) == updates.sum(0) + supplement).all()
+
+
+def test_norm_of_an_update_below_one_unit_is_estimated_without_the_rounding_error():
+    """The pay for memorized rows depends on such norms."""
+    updates = np.random.default_rng(0).normal(0, 0.02, (64, 5000)) * np.c_[[1, 2] * 32]
+    submission = Submission(updates, deviation=6)
+
+    norms = np.frombuffer(release_all(submission).products).reshape(64, -1)[:, -1]
+
+    assert np.square(norms / np.linalg.norm(updates, axis=1)).mean() == pytest.approx(1, abs=0.3)
 
 
 @pytest.mark.parametrize("member_count", [1, 3, 8, 12])
 def test_sum_has_the_noise_of_the_floor_however_few_members_it_has(member_count):
     def measure_noise(salt):
-        submission = Submission(np.zeros((member_count, 20_000)), noise_deviation=1000)
-        check_shares(submission.core, submission.request)
-        masks = release_sum(submission.core, *range(member_count), salt=salt)
-        return masks + np.sum(submission.shares, 0, np.int64)
+        submission = Submission(np.zeros((member_count, 20_000)), deviation=100)
+        submission.check_shares()
+        return submission.add_worker_shares(submission.release_sum(salt=salt))
 
     noise = measure_noise(b"")
-    assert noise.std() == pytest.approx(1000 * max(8, member_count) ** 0.5, rel=0.02)
+    assert noise.std() == pytest.approx(100 * max(8, member_count) ** 0.5, rel=0.02)
     # A member that knows every protected seed cannot subtract the supplementary noise without the salt.
-    expected_difference = 1000 * (2 * max(0, 8 - member_count)) ** 0.5
+    expected_difference = 100 * (2 * max(0, 8 - member_count)) ** 0.5
     assert (noise - measure_noise(b"salt")).std() == pytest.approx(expected_difference, rel=0.02)
 
 
 def test_request_for_a_subset_releases_nothing_and_ends_the_step():
     submission = Submission(UPDATES)
-    check_shares(submission.core, submission.request)
+    submission.check_shares()
 
-    with pytest.raises(ConflictError, match="differ"):
-        release_sum(submission.core, 0, 1)
+    with pytest.raises(ConflictError, match=r"omit \[2\]"):
+        submission.release_sum([0, 1])
     with pytest.raises(ConflictError, match="is not open"):
-        release_sum(submission.core, 0, 1, 2)
+        submission.release_sum()
 
 
 @pytest.mark.parametrize(
-    ("min_counts", "expected"),
-    [((1, 3, 3), (0, 1, 2)), ((1, 2, 4), (0, 1)), ((1, 3, 4), (0,)), ((2, 3, 4), ())],
+    ("min_counts", "expected_count"), [((1, 3, 3), 3), ((1, 2, 4), 2), ((1, 3, 4), 1), ((2, 3, 4), 0)]
 )
-def test_sum_omits_exactly_the_shares_whose_min_member_count_it_cannot_meet(min_counts, expected):
-    for indexes in (0, 1, 2), (0, 1), (0,), ():
-        submission = Submission(UPDATES, min_counts)
-        check_shares(submission.core, submission.request)
-        if indexes and indexes == expected:
-            shares = np.sum(submission.shares[: len(indexes)], 0, np.int64)
-            assert (release_sum(submission.core, *indexes) + shares == UPDATES[: len(indexes)].sum(0)).all()
-        else:
-            with pytest.raises(ConflictError, match="min_member_count"):
-                release_sum(submission.core, *indexes)
+def test_sum_omits_exactly_the_shares_whose_min_member_count_it_cannot_meet(min_counts, expected_count):
+    submission = Submission(UPDATES, min_counts)
+
+    released = release_all(submission)
+
+    assert released.omissions == dict.fromkeys(range(expected_count, 3), "SMALL_GROUP")
+    assert len(released.products) == 64 * expected_count
+    if expected_count:
+        assert (submission.add_worker_shares(released) == UPDATES[:expected_count].sum(0)).all()
+    else:
+        assert not released.data
+
+
+def test_refused_and_missing_shares_do_not_count_toward_a_min_member_count():
+    submission = Submission([UPDATES[0], 30 * UPDATES[1], UPDATES[2]], (2, 1, 1), MAX_NORM)
+
+    released = release_all(submission, replace(submission.request, shares=submission.request.shares[:2]))
+
+    assert released.omissions == {0: "SMALL_GROUP", 1: "INVALID", 2: "NO_CUSTODIAN"}
+    assert not released.data and not released.products
 
 
 @pytest.mark.parametrize("name", ShareContext.__struct_fields__)
@@ -107,54 +122,87 @@ def test_share_with_another_context_than_the_nodes_is_refused_alone(name):
     submission = Submission(UPDATES)
     first, *others = submission.request.shares
     context = replace(first.context, **{name: getattr(first.context, name) + 9})
-    request = replace(submission.request, shares=(replace(first, context=context), *others))
+    submission.check_shares(replace(submission.request, shares=(replace(first, context=context), *others)))
 
-    assert list(map(bool, check_shares(submission.core, request))) == [False, True, True]
-    total = release_sum(submission.core, 1, 2) + np.sum(submission.shares[1:], 0, np.int64)
-    assert (total == UPDATES[1:].sum(0)).all()
+    released = submission.release_sum([context.member_index, 1, 2])
+
+    assert released.omissions == {context.member_index: "INVALID"}
+    assert (np.frombuffer(released.data, np.int32) + submission.totals[1:].sum(0) == UPDATES[1:].sum(0)).all()
 
 
 @pytest.mark.parametrize("step", [StepKey(2, 5), StepKey(1, 6)])
 def test_share_cannot_enter_another_step(step):
     submission = Submission(UPDATES)
-    assert not any(check_shares(submission.core, replace(submission.request, step=step)))
+    assert release_all(submission, replace(submission.request, step=step)).omissions == ALL_INVALID
 
 
 def test_standby_or_restarted_process_cannot_open_a_share():
-    assert not any(check_shares(CustodianCore(AUTHORITY.key), Submission(UPDATES).request))
+    submission = Submission(UPDATES)
+    submission.core = CustodianCore(AUTHORITY.key)
+    assert release_all(submission).omissions == ALL_INVALID
 
 
 def test_share_is_opened_once_and_for_a_bounded_number_of_directions():
     submission = Submission(UPDATES)
-    request = submission.request
-    with pytest.raises(ConflictError, match="already opened"):
-        check_shares(submission.core, replace(request, shares=request.shares[:1] * 2))
-    check_shares(submission.core, request)
-    with pytest.raises(ConflictError, match="already opened"):
-        check_shares(submission.core, replace(request, shares=request.shares[:1]))
-    basis = create_basis(np.eye(MAX_DIRECTION_COUNT + 1, 600))
-    with pytest.raises(InvalidInputError, match="direction_count=9"):
-        check_shares(CustodianCore(AUTHORITY.key), replace(request, basis=basis))
-
-
-@pytest.mark.parametrize("excess", [np.full(600, 10_000), (1 << 30) * np.eye(600)[0] - 2000])
-def test_oversized_update_is_refused_alone(excess):
-    submission = Submission(
-        [UPDATES[0] + excess, *UPDATES[1:]], max_norm=np.linalg.norm(UPDATES, axis=1).max()
-    )
-    assert list(map(bool, check_shares(submission.core, submission.request))) == [False, True, True]
-
-
-def test_check_that_finishes_after_the_release_is_not_accepted():
-    submission = Submission(UPDATES)
     core, request = submission.core, submission.request
-    check_shares(core, replace(request, shares=request.shares[:2]))
-    job = core.start_check(replace(request, basis=None, shares=request.shares[2:]), "worker-0")
-    job.check_shares()
+    with pytest.raises(ConflictError, match="already received"):
+        core.add_shares(replace(request, shares=request.shares[:1] * 2))
+    submission.check_shares()
+    with pytest.raises(ConflictError, match="already received"):
+        core.add_shares(replace(request, shares=request.shares[:1]))
+    with pytest.raises(InvalidInputError, match="direction_count=9"):
+        core.set_basis(SetBasis(STEP, create_basis(np.eye(MAX_DIRECTION_COUNT + 1, 600))), "worker-1")
+    with pytest.raises(InvalidInputError, match="parameter_count"):
+        core.set_basis(SetBasis(STEP, create_basis(np.eye(3, 601))), "worker-1")
 
-    assert (release_sum(core, 0, 1) + np.sum(submission.shares[:2], 0, np.int64) == UPDATES[:2].sum(0)).all()
-    with pytest.raises(ConflictError, match="is not open"):
-        core.finish_check(job)
+
+@pytest.mark.parametrize("update", [np.full(600, 100), MAX_UNITS * np.eye(600)[0]])
+def test_oversized_update_is_refused_alone(update):
+    submission = Submission([update, *UPDATES[1:] / 10], max_norm=MAX_NORM / 10)
+    assert release_all(submission).omissions == {0: "INVALID"}
+
+
+def test_step_with_a_running_check_releases_nothing():
+    submission = Submission(UPDATES)
+    core = submission.core
+    core.add_shares(submission.request)
+    core.set_basis(SetBasis(STEP, submission.basis), "worker-0")
+    first_job, second_job = core.start_checks()
+    first_job.check_shares()
+    core.finish_check(first_job)
+
+    with pytest.raises(ConflictError, match="still being checked"):
+        submission.release_sum()
+    following = Submission(UPDATES, core=core, step=StepKey(1, 6))
+    following.check_shares()
+    second_job.check_shares()
+    core.finish_check(second_job)
+    assert (following.add_worker_shares(following.release_sum()) == UPDATES.sum(0)).all()
+
+
+@pytest.mark.parametrize(
+    ("lost_index", "wait_seconds", "omitted"), [(None, 60, []), (1, 0.05, [1, 2]), (2, 0.05, [0, 1, 2])]
+)
+def test_release_waits_for_the_messages_that_it_overtakes_and_omits_lost_ones(
+    lost_index, wait_seconds, omitted
+):
+    submission = Submission(UPDATES)
+    request, peer = submission.request, SimpleNamespace(name="worker-0")
+    messages = [replace(request, shares=request.shares[:1]), replace(request, shares=request.shares[1:])]
+    messages.append(SetBasis(STEP, submission.basis))
+
+    async def exchange_messages():
+        async with asyncio.TaskGroup() as tasks:
+            server = CustodianServer(submission.core, asyncio.to_thread, tasks)
+            release = ReleaseSum(STEP, frozenset(range(3)), b"", wait_seconds)
+            result = tasks.create_task(server.handle_request(release, peer))
+            await asyncio.sleep(0)
+            for index, message in enumerate(messages):
+                if index != lost_index:
+                    await server.handle_request(message, peer)
+        return result.result()
+
+    assert asyncio.run(exchange_messages()).omissions == dict.fromkeys(omitted, "NO_CUSTODIAN")
 
 
 def test_node_refuses_a_session_key_that_the_pinned_custodian_has_not_signed():

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.member.preflight import run_preflight
 from guildhall.protection import noise_keys
-from guildhall.protection.noise import expand_noise, expand_noise_units
+from guildhall.protection.noise import expand_noise
 from tests.support.file_node import FileNode
 
 SEED, STEP, LENGTH = bytes(32), StepKey(1, 5), 100_001
@@ -25,7 +25,7 @@ def test_noise_has_the_moments_of_a_normal_distribution():
 
 
 def test_noise_has_the_same_bits_on_every_machine_and_in_every_release():
-    units = expand_noise_units(SEED, STEP, 0, 1 << 20, deviation=100_000.3)
+    units = np.rint(expand_noise(SEED, STEP, 0, 1 << 20, deviation=100_000.3))
     assert hashlib.sha256(units.astype("<i4")).hexdigest()[:16] == "848c7a9d96dbd78b"
 
 

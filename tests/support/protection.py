@@ -4,13 +4,22 @@ import numpy as np
 from msgspec.structs import replace
 
 from guildhall.agent.main import run_agent
+from guildhall.codecs.shares import round_with_noise, subtract_mask
 from guildhall.custodian.core import CustodianCore
 from guildhall.formats.wire.agent_messages import ShareReply
-from guildhall.formats.wire.custodian_messages import Basis, CheckShares, SealedShare, ShareContext
+from guildhall.formats.wire.custodian_messages import (
+    Basis,
+    CheckShares,
+    ReleaseSum,
+    SealedShare,
+    SetBasis,
+    ShareContext,
+)
 from guildhall.formats.wire.step_messages import StepKey
-from guildhall.protection.projections import Projector
-from guildhall.protection.sealing import ShareSeeds, format_custodian_key, seal_seed, verify_session_key
-from guildhall.protection.shares import split_update
+from guildhall.protection.key_streams import create_seed, expand_mask_bits
+from guildhall.protection.noise import expand_noise
+from guildhall.protection.projections import Projector, RandomRows, compute_rounding_level
+from guildhall.protection.sealing import SeedSealer, ShareSeeds, format_custodian_key
 from guildhall.transport.certificates import Authority
 
 AUTHORITY = Authority.create("custodian")
@@ -21,7 +30,7 @@ FAULTY_MEMBER_ID = "member-001"
 # The faulty member applies one of these to each reply, in turn. The last closes its connection.
 CORRUPTIONS = (
     lambda reply: replace(reply, share=reply.share[1:]),
-    lambda reply: replace(reply, share=(np.frombuffer(reply.share, np.int32) ^ (1 << 30)).data),
+    lambda reply: replace(reply, share=(np.frombuffer(reply.share, np.int16) ^ (1 << 14)).data),
     lambda reply: replace(reply, sealed_seed=reply.sealed_seed[::-1]),
     lambda reply: replace(reply, rule_index=7, measurement=1.0),
     lambda reply: replace(reply, skill_gains=(1,)),
@@ -29,37 +38,60 @@ CORRUPTIONS = (
 )
 
 
-def create_basis(directions, random_seed=bytes(32)):
+def create_basis(directions):
     directions = np.asarray(directions, np.float32)
-    return Basis(directions.shape[1], 0, random_seed, directions.data)
+    return Basis(directions.shape[1], 0, directions.data)
 
 
-def check_shares(core, request):
-    job = core.start_check(request, "worker-0")
-    job.check_shares()
-    return core.finish_check(job)
+def run_checks(core):
+    while jobs := core.start_checks():
+        for job in jobs:
+            job.check_shares()
+            core.finish_check(job)
 
 
 class Submission:
-    """The shares of updates, which are in units. Each has the noise of one sample, and a floor of 8."""
+    """The shares of updates, which are in step units. Each has the noise of one sample, and a floor of 8."""
 
-    def __init__(
-        self, updates, min_counts=(1, 1, 1), max_norm=1e9, core=None, step=STEP, noise_deviation=0.0
-    ):
-        self.core = core or CustodianCore(AUTHORITY.key)
-        self.basis = create_basis(np.random.default_rng(0).standard_normal((3, len(updates[0]))))
-        public_key = verify_session_key(self.core.session_key, CUSTODIAN_KEY)
-        self.shares, self.projections, sealed_shares = [], [], []
-        for index, update in enumerate(updates):
-            share, seed = split_update(np.asarray(update, np.int32))
-            context = ShareContext(index, 10**6, 8 * 10**6, noise_deviation, min_counts[index % 3])
-            self.shares.append(share)
-            self.projections.append(projection := Projector(self.basis).project_share(share))
-            sealed_seed = seal_seed(ShareSeeds(seed, NOISE_SEED), public_key, step, context)
-            sealed_shares.append(
-                SealedShare(context, sealed_seed, tuple(projection.random_products), max_norm)
+    def __init__(self, updates, min_counts=(1, 1, 1), max_norm=1e9, core=None, step=STEP, deviation=0.0):
+        self.core, self.step = core or CustodianCore(AUTHORITY.key, thread_count=2), step
+        length = len(updates[0])
+        self.basis = create_basis(np.random.default_rng(0).standard_normal((3, length)))
+        sealer = SeedSealer(self.core.session_key, CUSTODIAN_KEY)
+        # In step units, with the noise.
+        self.applied_updates = np.array(updates, np.float32)
+        self.totals, self.products, sealed_shares = np.zeros((len(updates), length), np.int32), [], []
+        for index, update in enumerate(self.applied_updates):
+            multiple = 1 + index % 2
+            level = compute_rounding_level(np.linalg.norm(update) / multiple, length)
+            seeds = ShareSeeds(create_seed(), NOISE_SEED, level)
+            context = ShareContext(
+                index, 10**6, 8 * 10**6, deviation, multiple, deviation / multiple, min_counts[index % 3]
             )
-        self.request = CheckShares(step, self.basis, tuple(sealed_shares))
+            noise = expand_noise(NOISE_SEED, step, index, length, context.noise_deviation)
+            units = round_with_noise(update, noise, multiple)
+            share = subtract_mask(units, expand_mask_bits(seeds.mask, length))
+            self.products.append(Projector(self.basis).add_share(share, multiple, self.totals[index]))
+            random_products = tuple(RandomRows(bytes(32), length).multiply_share(share))
+            sealed_seed = sealer.seal_seed(seeds, step, context)
+            sealed_shares.append(SealedShare(context, sealed_seed, random_products, max_norm / multiple))
+        self.request = CheckShares(step, "worker-0", bytes(32), tuple(sealed_shares))
+
+    def check_shares(self, request=None):
+        request = request or self.request
+        self.core.add_shares(request)
+        self.core.set_basis(SetBasis(request.step, self.basis), "worker-0")
+        run_checks(self.core)
+
+    def release_sum(self, indexes=None, salt=b"", step=None):
+        indexes = frozenset(range(len(self.totals)) if indexes is None else indexes)
+        job = self.core.start_release(ReleaseSum(step or self.step, indexes, salt))
+        job.compute_sum()
+        return job.result
+
+    def add_worker_shares(self, released):
+        included = [index for index in range(len(self.totals)) if index not in released.omissions]
+        return np.frombuffer(released.data, np.int32) + self.totals[included].sum(0)
 
 
 def run_corrupting_agent(config_path):

@@ -15,15 +15,19 @@ from guildhall.learning.planner import derive_permutation_seed, get_sample_index
 from guildhall.learning.validation_pool import select_samples
 from guildhall.models.factory import build_model
 from guildhall.protection.noise_keys import read_noise_key
-from guildhall.protection.shares import compute_unit
 from guildhall.testing.checks.ledger import ExportedLedger
 from guildhall.testing.checks.reference_curvature import ProtectedScoring
 from guildhall.testing.checks.reference_noise import NoiseChecker
-from guildhall.testing.checks.reference_rounding import convert_rounded_gradient, subtract_alternatives
+from guildhall.testing.checks.reference_rounding import (
+    convert_rounded_gradient,
+    round_share,
+    subtract_alternatives,
+)
 from guildhall.testing.checks.reference_schedule import replay_schedule
 from guildhall.testing.checks.reference_training import (
     compute_moment_factors,
     compute_score,
+    compute_share_unit,
     count_floor_samples,
 )
 from tests.support.centralized import (
@@ -151,7 +155,10 @@ class RecordedRun:
         if noise_key := self._noise_keys.get(entry.path[0].node_id):
             noise = optimizer.compute_noise(record, row, noise_key)
             assert noise.any(), entry
-            update += noise
+            if row["is_protected"]:
+                update, alternatives = round_share(update, noise, compute_share_unit(record, row))
+            else:
+                update += noise
         rules = self._rules[entry.member_id, entry.profile_version]
         measure = functools.partial(
             measure_rule_excess, reference, weights, update, self._probes, alternatives
@@ -169,9 +176,8 @@ class RecordedRun:
             factors = np.full(len(samples), 1 / len(samples))
             loss_gradient = reference.compute_gradient(weights, samples, factors)
             scoring = ProtectedScoring(reference, step.step, weights, samples, factors, loss_gradient)
-            rounding_error = 2 * compute_unit(self._records[step.step + 1].learning_rate, step.batch_size)
             assert (
-                scoring.find_other_score(update, entry.score * 1e-9, SCORE_TOLERANCE, rounding_error) is None
+                scoring.find_other_score(update, entry.score * 1e-9, SCORE_TOLERANCE, alternatives) is None
             ), entry
             exact_score = CentralizedBaseline(reference, weights, samples).measure_gain(update)
             self.protected_scores.append(

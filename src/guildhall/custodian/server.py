@@ -1,53 +1,80 @@
 """Serves the workers' requests to one custodian process."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 
 from guildhall.config import CustodianConfig
 from guildhall.custodian.core import CustodianCore
-from guildhall.formats.wire.custodian_messages import (
-    CUSTODIAN_IDLE_TIMEOUT_SECONDS,
-    CheckShares,
-    CustodianRequest,
-    GetSessionKey,
-    ReleaseSum,
-)
+from guildhall.custodian.jobs import CheckJob
+from guildhall.formats.wire import custodian_messages as messages
 from guildhall.formats.wire.protocols import CUSTODIAN_PROTOCOL
 from guildhall.transport.rpc import serve_rpc
 from guildhall.transport.tls import PeerIdentity, create_tls_context
 
+# Runs a computation, and leaves the event loop free to send heartbeats.
+RunJob = Callable[[Callable[[], None]], Awaitable[None]]
+
 logger = logging.getLogger(__name__)
 
 
-async def serve_custodian(
-    config: CustodianConfig,
-    core: CustodianCore,
-    run_job: Callable[[Callable[[], None]], Awaitable[None]] = asyncio.to_thread,
-) -> None:
-    """run_job must leave the event loop free to send heartbeats."""
+class CustodianServer:
+    def __init__(self, core: CustodianCore, run_job: RunJob, tasks: asyncio.TaskGroup) -> None:
+        self._core = core
+        self._run_job = run_job
+        self._tasks = tasks
+        self._has_changed = asyncio.Event()
 
-    async def handle_request(request: CustodianRequest, peer: PeerIdentity) -> object:
+    async def handle_request(self, request: messages.CustodianRequest, peer: PeerIdentity) -> object:
         match request:
-            case GetSessionKey():
-                return core.session_key
-            case CheckShares():
-                job = core.start_check(request, peer.name)
-                await run_job(job.check_shares)
-                return core.finish_check(job)
-            case ReleaseSum():
-                release = core.start_release(request)
-                await run_job(release.compute_sum)
-                return release.result
+            case messages.GetSessionKey():
+                return self._core.session_key
+            case messages.ReleaseSum():
+                return await self._release_sum(request)
+            case messages.SetBasis():
+                self._core.set_basis(request, peer.name)
+            case messages.CheckShares():
+                self._core.add_shares(request)
+        self._start_checks()
+        return None
 
+    def _start_checks(self) -> None:
+        for job in self._core.start_checks():
+            self._tasks.create_task(self._run_check(job))
+        self._has_changed.set()
+
+    async def _run_check(self, job: CheckJob) -> None:
+        await self._run_job(job.check_shares)
+        self._core.finish_check(job)
+        self._start_checks()
+
+    async def _release_sum(self, request: messages.ReleaseSum) -> messages.ReleasedSum:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(request.max_wait_seconds):
+                await self._wait_until(lambda: self._core.has_all_inputs(request))
+        await self._wait_until(lambda: not self._core.is_checking(request))
+        job = self._core.start_release(request)
+        await self._run_job(job.compute_sum)
+        return job.result
+
+    async def _wait_until(self, predicate: Callable[[], bool]) -> None:
+        while not predicate():
+            self._has_changed.clear()
+            await self._has_changed.wait()
+
+
+async def serve_custodian(config: CustodianConfig, core: CustodianCore, run_job: RunJob) -> None:
+    """A check that raises ends the process, because its total is then unknown."""
     logger.info("serving on port=%d with session_key=%s", config.port, core.session_key.public_key.hex())
-    await serve_rpc(
-        config.listen_host,
-        config.port,
-        create_tls_context(config.tls, is_server=True),
-        CUSTODIAN_PROTOCOL,
-        CustodianRequest,
-        ["worker"],
-        handle_request,
-        CUSTODIAN_IDLE_TIMEOUT_SECONDS,
-    )
+    async with asyncio.TaskGroup() as tasks:
+        await serve_rpc(
+            config.listen_host,
+            config.port,
+            create_tls_context(config.tls, is_server=True),
+            CUSTODIAN_PROTOCOL,
+            messages.CustodianRequest,
+            ["worker"],
+            CustodianServer(core, run_job, tasks).handle_request,
+            messages.CUSTODIAN_IDLE_TIMEOUT_SECONDS,
+        )

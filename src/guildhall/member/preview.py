@@ -15,8 +15,8 @@ from guildhall.member.profile_edits import validate_draft
 from guildhall.member.profile_file import ProfileDraft
 from guildhall.member.recomputation import UpdateRecomputer
 from guildhall.member.step_state import prefetch_step_states
+from guildhall.protection.key_streams import create_seed
 from guildhall.protection.noise_keys import NoiseKeyError
-from guildhall.protection.shares import create_seed
 from guildhall.schemas import Entry
 
 

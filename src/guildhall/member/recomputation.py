@@ -17,6 +17,7 @@ from guildhall.data.batch import Batch, decode_batch
 from guildhall.data.file_dataset import FileDataset
 from guildhall.data.sources import Dataset, DatasetChangedError
 from guildhall.errors import InvalidInputError
+from guildhall.formats.entries import Codec
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.evaluation import LossEvaluator
@@ -39,7 +40,7 @@ from guildhall.protection.noise_keys import (
 )
 from guildhall.protection.updates import UpdateNoise, create_update
 
-# In units of an 8-bit gradient: by how much float32 results differ between processors.
+# In units of an 8-bit gradient or a 16-bit share: by how much float32 results differ between processors.
 BOUNDARY_MARGIN = 2.0**-11
 
 
@@ -124,8 +125,11 @@ class UpdateRecomputer:
             key = StepKey(step.epoch, step.step)
             noise = UpdateNoise(noise_seed, key, state.inputs.member.index, floor_count)
         builder = UpdateBuilder(scale, policy, step.learning_rate, step.batch_size)
-        for update in updates:
-            create_update(builder, update, len(batch), state.discount, noise, unit=state.unit)
+        if state.codec == Codec.INT16_SHARES:
+            updates = [updates[0].copy() for _ in biases]
+        for update, bias in zip(updates, biases, strict=False):
+            arguments = update, len(batch), state.discount, noise
+            create_update(builder, *arguments, codec=state.codec, int32_unit=state.unit, bias=bias)
         return RecomputedUpdate(*updates * (len(biases) // len(updates)))
 
     def list_other_roundings(

@@ -7,10 +7,10 @@ from dataclasses import dataclass
 
 from guildhall.accounting.records import compute_sha256
 from guildhall.client import Client
+from guildhall.codecs.int32_shares import compute_int32_unit
 from guildhall.errors import IntegrityError, UnsupportedFormatError
 from guildhall.formats.entries import Codec
 from guildhall.formats.weights import Vector, decode_checkpoint, decode_weights
-from guildhall.protection.shares import compute_unit
 from guildhall.schemas import Entry, Step, StepInputs
 
 # Each prefetched step holds up to three vectors of the model's size.
@@ -28,7 +28,7 @@ class StepState:
     second_moment: Vector
     discount: int
     codec: Codec
-    # The fixed-point unit of a protected update, or 0.
+    # The fixed-point unit of an update with 32-bit shares, or 0.
     unit: float = 0.0
 
 
@@ -37,6 +37,8 @@ def download_step_state(client: Client, entry: Entry) -> StepState:
     step = client.get_step(entry.step)
     traversed_version = entry.path[0].model_version
     weights = {version: _download_weights(client, version) for version in {entry.step, traversed_version}}
+    codec = _get_codec(entry)
+    has_int32_shares = entry.path[0].is_protected and codec == Codec.FLOAT32
     return StepState(
         parent_weights=weights[entry.step],
         traversed_version=traversed_version,
@@ -44,8 +46,8 @@ def download_step_state(client: Client, entry: Entry) -> StepState:
         second_moment=decode_checkpoint(client.download_optimizer_state(entry.step)).second_moment,
         step=step,
         discount=entry.discount,
-        codec=_get_codec(entry),
-        unit=compute_unit(step.learning_rate, step.batch_size) if entry.path[0].is_protected else 0.0,
+        codec=codec,
+        unit=compute_int32_unit(step.learning_rate, step.batch_size) if has_int32_shares else 0.0,
         inputs=client.get_step_inputs(entry.member_id, entry.step),
     )
 

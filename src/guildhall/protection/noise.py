@@ -13,13 +13,16 @@ from collections.abc import Mapping
 import numpy as np
 
 from guildhall.accounting.noise_floor import compute_deviation, compute_weight
+from guildhall.backends.vector_kernels import Array, Block, Input, Output, Scalar, Table, define_kernel
+from guildhall.backends.vector_lanes import Lanes
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.step_messages import StepKey
-from guildhall.protection.shares import Share, expand_key_stream, round_update
+from guildhall.protection.key_streams import expand_key_stream
 
 # The member_index with which supplementary noise is expanded.
 SUPPLEMENT_INDEX = -1
-_QUANTILE_COUNT = 1 << 16
+_QUANTILE_BITS = 16
+_QUANTILE_COUNT = 1 << _QUANTILE_BITS
 
 
 def compute_noise_deviation(learning_rate: float, batch_size: int, sample_count: int, discount: int) -> float:
@@ -41,25 +44,20 @@ def expand_noise(seed: bytes, step: StepKey, member_index: int, length: int, dev
     """The result is independent for each step and member_index, even if nodes repeat or share a seed."""
     label = f"guildhall-noise-1:{step.epoch}:{step.step}:{member_index}"
     stream = expand_key_stream(hmac.digest(seed, label.encode(), "sha256"), 2 * length)
-    noise: Vector = _get_quantiles().take(stream.view("<u2"))
-    noise *= np.float32(deviation)
+    noise = np.empty(length, np.float32)
+    _scale_quantiles(noise, stream.view("<u2"), _get_quantiles(), deviation)
     return noise
 
 
-def expand_noise_units(seed: bytes, step: StepKey, member_index: int, length: int, deviation: float) -> Share:
-    """Return the noise of a protected update. deviation and the result are in fixed-point units."""
-    return round_update(expand_noise(seed, step, member_index, length, deviation), unit=1)
+def prepare_noise() -> None:
+    """Call this before forking, so that the children share the code and the table."""
+    _get_quantiles()
+    _scale_quantiles.compile_code()
 
 
-def add_noise(
-    update: Vector, seed: bytes, step: StepKey, member_index: int, deviation: float, unit: float = 0.0
-) -> None:
-    """Add the noise to update in place. unit is the fixed-point unit of a protected update, or 0."""
-    if unit:
-        units = expand_noise_units(seed, step, member_index, len(update), deviation / unit)
-        update += units.astype(np.float32) * np.float32(unit)
-    else:
-        update += expand_noise(seed, step, member_index, len(update), deviation)
+@define_kernel(Output(np.float32), Input(np.uint16), Table(np.float32, _QUANTILE_BITS), Scalar(np.float32))
+def _scale_quantiles(_: Block, noise: Array, indexes: Array, quantiles: Array, deviation: Lanes) -> None:
+    noise.store(quantiles.gather(indexes.load()) * deviation)
 
 
 @functools.cache

@@ -4,17 +4,28 @@ from collections.abc import Callable
 
 from guildhall.accounting.entries import Status
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.accounting.noise_floor import compute_deviation, compute_noise_terms, count_floor_samples
+from guildhall.accounting.noise_floor import count_floor_samples
+from guildhall.codecs.shares import NODE_KERNELS, compute_step_unit, subtract_mask
+from guildhall.formats.entries import DISCOUNT_SCALE, Codec
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import ShareReply, ShareRequest, VetoReply
-from guildhall.formats.wire.custodian_messages import ShareContext
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.update import UpdateBuilder
 from guildhall.learning.verdict import Verdict
+from guildhall.protection.key_streams import create_seed, expand_mask_bits
+from guildhall.protection.noise import prepare_noise
 from guildhall.protection.noise_keys import create_noise_seed
-from guildhall.protection.sealing import ShareSeeds, seal_seed, verify_session_key
-from guildhall.protection.shares import compute_unit, split_update
+from guildhall.protection.projections import compute_rounding_level
+from guildhall.protection.sealing import SeedSealer, ShareSeeds
+from guildhall.protection.shares import create_share_context
 from guildhall.protection.updates import UpdateNoise, create_update
+
+
+def prepare_splitting() -> None:
+    """Call this before forking, so that the children share the code."""
+    prepare_noise()
+    for kernel in NODE_KERNELS:
+        kernel.compile_code()
 
 
 class ShareSplitter:
@@ -25,6 +36,7 @@ class ShareSplitter:
         self._custodian_key = custodian_key
         self._noise_key = noise_key
         self._min_member_count = min_member_count
+        self._sealer: SeedSealer | None = None
 
     def create_reply(
         self,
@@ -38,24 +50,32 @@ class ShareSplitter:
 
         Raises PermissionDeniedError unless the pinned custodian_key has signed the request's session key.
         """
-        public_key = verify_session_key(request.session_key, self._custodian_key)
+        if (sealer := self._sealer) is None or sealer.session_key != request.session_key:
+            sealer = self._sealer = SeedSealer(request.session_key, self._custodian_key)
         step = StepKey(request.visit.identity.epoch, request.visit.identity.step)
-        unit = compute_unit(request.learning_rate, request.batch_size)
         # The rules decide on the rounded update with its noise, because that is the one that is applied. The
         # custodian adds the same noise to its share.
         seed = create_noise_seed(self._noise_key)
         noise = UpdateNoise(seed.seed, step, request.member_index, count_floor_samples(self._spec, row_count))
-        _, units = create_update(builder, gradient, row_count, request.discount, noise, unit=unit)
+        norms, units = create_update(
+            builder, gradient, row_count, request.discount, noise, codec=Codec.INT16_SHARES
+        )
         verdict = evaluate_rules(gradient)
         if verdict.status != Status.APPLIED:
             measurement = verdict.measurement if verdict.status == Status.VETOED else None
             return VetoReply(request.visit, row_count, seed.nonce, verdict.rule_index, measurement)
-        context = ShareContext(
-            request.member_index,
-            *compute_noise_terms(self._spec, row_count, request.discount),
-            compute_deviation(request.learning_rate, request.batch_size) / unit,
-            self._min_member_count,
+        context = create_share_context(
+            self._spec,
+            request.learning_rate,
+            request.batch_size,
+            member_index=request.member_index,
+            row_count=row_count,
+            discount=request.discount,
+            min_member_count=self._min_member_count,
         )
-        share, mask_seed = split_update(units)
-        sealed_seed = seal_seed(ShareSeeds(mask_seed, seed.seed), public_key, step, context)
+        unit = compute_step_unit(request.learning_rate, request.batch_size) * context.unit_multiple
+        norm = norms.total * (1 - request.discount / DISCOUNT_SCALE) / unit
+        seeds = ShareSeeds(create_seed(), seed.seed, compute_rounding_level(norm, len(units)))
+        share = subtract_mask(units, expand_mask_bits(seeds.mask, len(units)))
+        sealed_seed = sealer.seal_seed(seeds, step, context)
         return ShareReply(request.visit, row_count, seed.nonce, verdict.skill_gains, share.data, sealed_seed)

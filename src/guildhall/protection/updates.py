@@ -4,12 +4,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from guildhall.formats.entries import DISCOUNT_SCALE
+from guildhall.codecs.int32_shares import round_to_unit
+from guildhall.codecs.shares import Share, choose_share_format, round_with_noise
+from guildhall.formats.entries import DISCOUNT_SCALE, Codec
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.update import UpdateBuilder, UpdateNorms
-from guildhall.protection.noise import add_noise, compute_noise_deviation
-from guildhall.protection.shares import Share, round_update
+from guildhall.protection.noise import compute_noise_deviation, expand_noise
 
 
 class UpdateNoise(NamedTuple):
@@ -19,11 +20,14 @@ class UpdateNoise(NamedTuple):
     # See UpdateBuilder.scale_gradient.
     floor_sample_count: int
 
+    def expand_vector(self, length: int, deviation: float) -> Vector:
+        return expand_noise(self.seed, self.step, self.member_index, length, deviation)
+
 
 class CreatedUpdate(NamedTuple):
     # Before the discount and the noise.
     norms: UpdateNorms
-    # The update in fixed point and without its noise. Empty unless it has a unit.
+    # See round_with_noise. Empty unless the codec is INT16_SHARES.
     units: Share
 
 
@@ -34,20 +38,30 @@ def create_update(
     discount: int,
     noise: UpdateNoise | None = None,
     *,
-    unit: float = 0.0,
+    codec: Codec = Codec.FLOAT32,
+    int32_unit: float = 0.0,
     trunk_start: int = 0,
+    bias: float = 0.0,
 ) -> CreatedUpdate:
     """Overwrite gradient, a sum over sample_count samples, with the tensor that is filtered and applied.
 
-    unit is the fixed-point unit of a protected update. The trunk's norm covers the elements from trunk_start.
-    Raises InvalidInputError if gradient is not finite.
+    int32_unit is set for a protected update of an earlier release. The trunk's norm covers the elements from
+    trunk_start. See round_with_noise for bias. Raises InvalidInputError if gradient is not finite.
     """
     floor_sample_count = noise.floor_sample_count if noise else 0
     norms = builder.scale_gradient(gradient, sample_count, trunk_start, floor_sample_count)
     if discount:
         gradient *= np.float32(1 - discount / DISCOUNT_SCALE)
-    units = round_update(gradient, unit) if unit else np.empty(0, np.int32)
+    arguments = builder.learning_rate, builder.batch_size, sample_count, discount
+    if noise and codec == Codec.INT16_SHARES:
+        share_format = choose_share_format(*arguments)
+        noise_units = noise.expand_vector(len(gradient), share_format.noise_deviation)
+        return CreatedUpdate(norms, round_with_noise(gradient, noise_units, share_format.unit, bias))
+    if int32_unit:
+        round_to_unit(gradient, int32_unit)
     if noise:
-        deviation = compute_noise_deviation(builder.learning_rate, builder.batch_size, sample_count, discount)
-        add_noise(gradient, noise.seed, noise.step, noise.member_index, deviation, unit)
-    return CreatedUpdate(norms, units)
+        noise_vector = noise.expand_vector(len(gradient), compute_noise_deviation(*arguments))
+        if int32_unit:
+            round_to_unit(noise_vector, int32_unit)
+        gradient += noise_vector
+    return CreatedUpdate(norms, np.empty(0, np.int16))

@@ -113,7 +113,9 @@ Attempt = SplitAttempt | LocalAttempt | ShareAttempt
 
 
 def get_entry_codec(attempt: Attempt) -> Codec:
-    if isinstance(attempt, ShareAttempt) or attempt.codec == "float32":
+    if isinstance(attempt, ShareAttempt):
+        return Codec.INT16_SHARES
+    if attempt.codec == "float32":
         return Codec.FLOAT32
     return Codec.INT8_LOCAL if isinstance(attempt, LocalAttempt) else Codec.INT8_SPLIT
 

@@ -20,7 +20,6 @@ from guildhall.dataplane.upload import store_steps
 from guildhall.formats.wire import agent_messages, step_messages
 from guildhall.formats.wire.protocols import AGENT_PROTOCOL, ORCHESTRATOR_PROTOCOL
 from guildhall.ledger.replication.replica_client import ReplicaClient
-from guildhall.protection.links import CustodianLinks
 from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.scoring.assets import preload_assets
 from guildhall.scoring.service import ScoringService
@@ -32,6 +31,7 @@ from guildhall.worker.actions import Reject, Send
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.certificates import LINGER_SECONDS, CertificateGuard
 from guildhall.worker.core import WorkerCore
+from guildhall.worker.custodian_links import CustodianLinks
 from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.sessions import AgentSession, SessionRegistry

@@ -21,9 +21,6 @@ from guildhall.formats.weights import Vector
 from guildhall.formats.wire import step_messages as messages
 from guildhall.learning.contribution import get_fingerprinter
 from guildhall.learning.step_scoring import UpdateScore
-from guildhall.protection.collection import ShareCollector, ShareServices
-from guildhall.protection.links import CustodianLinks
-from guildhall.protection.release import NoiseExchange
 from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.scoring.jobs import SharedBaseline, SharedProbe
 from guildhall.scoring.probe_exchange import ProbeExchange
@@ -33,12 +30,16 @@ from guildhall.scoring.service import ScoringService
 from guildhall.system.computation_runner import ComputationRunner
 from guildhall.worker.collection import GradientCollector
 from guildhall.worker.coordination import BASELINE, MODEL, PROBE, SHARD_SUM, HostCoordinator, ShardSum
+from guildhall.worker.custodian_links import CustodianLinks
 from guildhall.worker.fallback import FallbackLimiter
+from guildhall.worker.noise_exchange import NoiseExchange
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.plan import StepPlan
+from guildhall.worker.release import SumRelease
 from guildhall.worker.sessions import SessionRegistry
 from guildhall.worker.shard import Decision, Shard, ShardAction
 from guildhall.worker.share_requests import ShareRequests
+from guildhall.worker.shares import ShareCollector, ShareServices
 from guildhall.worker.updates import ShardUpdates
 
 T = TypeVar("T")
@@ -170,15 +171,19 @@ class EpochTrainer:
         if coordinator := self._coordinator:
             probe_sharing = self._start_task(coordinator.share_probes(plan, parent, self._host_member_ids))
             self._start_task(coordinator.share_next_model(plan, parent.value))
-        components = self._components
+        components, length = self._components, len(parent.value.weights)
         receive_probe = functools.cache(lambda skill: self._start_task(self._receive_probe(plan.step, skill)))
         evaluator = RuleEvaluator(components.scoring, parent, receive_probe)
         shares = share_requests = None
         start_baseline = functools.cache(lambda: self._start_baseline(plan, parent))
         if plan.message.session_key:
-            services = ShareServices(components.scoring.model, components.custodians, components.runner)
+            services = ShareServices(
+                length, components.custodians, components.runner, self._host.coordinator_name
+            )
             # Shares are scored before their sum is released, so that no custodian can fail between the two.
-            shares = ShareCollector(plan.message, plan.control, services, start_baseline())
+            shares = ShareCollector(plan, services, start_baseline())
+            if coordinator:
+                self._start_task(shares.send_basis())
             members = map(plan.control.members.__getitem__, self.shard.member_ids)
             backend = get_backend(components.scoring.model).description
             share_requests = ShareRequests(plan, parent.value, backend)
@@ -203,12 +208,13 @@ class EpochTrainer:
             scores = await score_valid_updates(components.scoring, parent, baseline, updates.applied)
             updates.discard_updates(decisions, updates.applied.keys() - scores.keys())
         if plan.message.noisy_member_count:
-            fingerprinter = get_fingerprinter(plan.control.manifest.seed, len(parent.value.weights))
-            exchange = NoiseExchange(plan.message, components.peers, self._peer_names, fingerprinter, shares)
+            fingerprinter = get_fingerprinter(plan.control.manifest.seed, length)
+            release = SumRelease(plan, length, components.custodians)
+            exchange = NoiseExchange(
+                plan.message, components.peers, self._peer_names, fingerprinter, shares, release
+            )
             await updates.reach_noise_floor(decisions, exchange)
             scores = {index: scores[index] for index in scores.keys() & updates.applied.keys()}
-        if shares:
-            scores |= shares.scores
         if coordinator:
             # Probes that no update has awaited would otherwise accumulate over steps.
             await probe_sharing
@@ -217,6 +223,7 @@ class EpochTrainer:
 
         # The host's cores would be idle from here until the next model arrives.
         self._plans.popleft()
+        scores |= updates.complete_shares()
         self._send_entries(plan, updates, decisions)
         baseline_task = start_baseline()
         next_model = self._start_task(self._receive_model(plan.step + 1))

@@ -7,18 +7,19 @@ import pytest
 from guildhall.accounting import noise_floor
 from guildhall.accounting.entries import Reason, Status, decode_entries
 from guildhall.agent import shares
-from guildhall.custodian import core
+from guildhall.custodian import core, jobs
 from guildhall.custodian.core import CustodianCore
 from guildhall.errors import ConflictError
 from guildhall.formats.wire.agent_messages import VisitFailed
 from guildhall.orchestrator import plans
-from guildhall.protection import collection, release
+from guildhall.protection import splitting
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.faults import Fault, SharePhase
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.testing.simulator.occurrences import Occurrence
 from guildhall.testing.simulator.run import run_protected_seed
-from guildhall.worker import updates
+from guildhall.worker import noise_exchange, updates
+from guildhall.worker import shares as collection
 
 SEED_COUNT = 8
 
@@ -85,11 +86,11 @@ def test_sum_omits_a_node_whose_demand_a_failure_leaves_unmet_and_includes_the_o
 
 
 def omit_the_custodians_noise(monkeypatch):
-    monkeypatch.setattr(core, "scale_deviation", lambda *_: 0.0)
+    monkeypatch.setattr(jobs, "scale_deviation", lambda *_: 0.0)
 
 
 def omit_the_services_noise(monkeypatch):
-    monkeypatch.setattr(release, "compute_deviation", lambda *_: 0.0)
+    monkeypatch.setattr(noise_exchange, "compute_deviation", lambda *_: 0.0)
 
 
 def lower_the_floor(monkeypatch):
@@ -97,7 +98,7 @@ def lower_the_floor(monkeypatch):
 
 
 def ignore_min_member_count(monkeypatch):
-    for module in core, release:
+    for module in core, noise_exchange:
         monkeypatch.setattr(module, "count_admitted_members", lambda *_: 1000)
 
 
@@ -109,7 +110,7 @@ def omit_the_rules(monkeypatch):
 
 def withhold_every_sum(monkeypatch):
     monkeypatch.setattr(
-        release, "_list_unadmitted", lambda updates, _: [each.member_index for each in updates]
+        noise_exchange, "_list_unadmitted", lambda updates, _: [each.member_index for each in updates]
     )
 
 
@@ -145,7 +146,7 @@ def test_simulator_reports_a_defect_of_the_protocol(monkeypatch, add_defect):
 
 
 def repeat_the_noise_seed(monkeypatch):
-    monkeypatch.setattr(shares, "create_noise_seed", functools.cache(shares.create_noise_seed))
+    monkeypatch.setattr(splitting, "create_noise_seed", functools.cache(splitting.create_noise_seed))
 
 
 def omit_the_noise_flag(monkeypatch):

@@ -1,13 +1,14 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from guildhall.accounting.entries import Reason, decode_entries
 from guildhall.formats.wire.custodian_messages import ReleasedSum
-from guildhall.protection.links import CustodianLinks
 from guildhall.protection.projections import compute_exact_fingerprint
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
+from guildhall.worker.custodian_links import CustodianLinks
 
 
 def list_reasons(records):
@@ -21,11 +22,12 @@ def test_wrong_sum_skips_only_protected_members_until_the_custodian_recovers(mon
     def add_error(released):
         if not isinstance(released, ReleasedSum):
             return released
-        errors = np.zeros(released.data.nbytes // 8, np.int64)
+        errors = np.zeros(released.data.nbytes // 4, np.int32)
         errors[0] = error
         fingerprint = compute_exact_fingerprint(errors * is_stated_as_noise, model.SEED)
-        total = np.frombuffer(released.data, np.int64) + errors
-        return ReleasedSum(total.data, tuple(fingerprint + released.supplement_fingerprint))
+        total = np.frombuffer(released.data, np.int32) + errors
+        fingerprint = tuple(fingerprint + released.supplement_fingerprint)
+        return replace(released, data=total.data, supplement_fingerprint=fingerprint)
 
     def call_faulty_custodian(self, key, request, response_type, is_valid, timeout_seconds):
         return call_custodian(

@@ -151,7 +151,7 @@ class ShareReply(ProtectedReply, frozen=True):
     """An update that has passed the node's rules, as two shares."""
 
     skill_gains: Annotated[tuple[SkillGain, ...], Meta(max_length=MAX_RULE_COUNT)]
-    # Of int32: the update in fixed point and without its noise, minus the mask.
+    # Of int16; see codecs.shares.
     share: memoryview
     # The seeds of the mask and the noise, for the custodian process with the request's session_key.
     sealed_seed: SealedSeed

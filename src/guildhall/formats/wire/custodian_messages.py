@@ -1,15 +1,22 @@
-"""A worker's requests to a custodian, and the responses. The worker dials. Arrays are little-endian."""
+"""A worker's requests to a custodian, and the responses. The worker dials. Arrays are little-endian.
 
-from typing import Annotated
+In each step, every host's coordinator sends SetBasis, and every worker sends CheckShares as shares arrive.
+Neither waits for an answer, and they may arrive in any order. The first worker then sends ReleaseSum.
+"""
+
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from guildhall.accounting.noise_floor import NoiseTerms, scale_deviation
-from guildhall.formats.wire.agent_messages import SealedSeed
+from guildhall.accounting.noise_floor import NoiseTerms
+from guildhall.formats.wire.agent_messages import SealedSeed, Seconds
 from guildhall.formats.wire.step_messages import Message, StepKey
 
 CUSTODIAN_IDLE_TIMEOUT_SECONDS = 1.0
-MAX_SHARES_PER_REQUEST = 256
+RANDOM_PRODUCT_COUNT = 32
+
+# The name of the Reason with which the entry is skipped.
+Omission = Literal["INVALID", "SMALL_GROUP", "NO_CUSTODIAN"]
 
 
 class GetSessionKey(Message, frozen=True):
@@ -20,79 +27,79 @@ class ShareContext(Struct, frozen=True, array_like=True):
     """The node seals its seeds with these values, so the custodian can rely on the worker's copy."""
 
     member_index: int
-    # See NoiseTerms. With sample_deviation, the bounds keep the sum of a mask and any noise within int32.
+    # See NoiseTerms. With sample_deviation, the bounds keep the supplementary noise within int32.
     noise_weight: Annotated[int, Meta(ge=0, le=1 << 36)]
     floor_weight: Annotated[int, Meta(ge=0, le=1 << 39)]
-    # That of the noise of one undiscounted sample, in fixed-point units.
-    sample_deviation: Annotated[float, Meta(ge=0, le=1 << 18)]
+    # That of the noise of one undiscounted sample, in step units.
+    sample_deviation: Annotated[float, Meta(ge=0, le=1 << 10)]
+    # See ShareFormat. The second bound keeps the custodian's share within int16.
+    unit_multiple: Annotated[int, Meta(ge=1, le=1 << 15)]
+    noise_deviation: Annotated[float, Meta(ge=0, le=1 << 9)]
     min_member_count: int
 
     @property
     def terms(self) -> NoiseTerms:
         return NoiseTerms(self.noise_weight, self.floor_weight)
 
-    @property
-    def noise_deviation(self) -> float:
-        return scale_deviation(self.sample_deviation, self.noise_weight)
-
 
 class Basis(Struct, frozen=True):
-    """The vectors with which a worker and the custodian multiply their shares in one step."""
+    """The vectors with which the workers of a host and the custodian multiply their shares in one step."""
 
     parameter_count: Annotated[int, Meta(ge=1)]
     fingerprint_seed: int
-    # Unknown to nodes; see CustodianLinks.get_random_seed.
-    random_seed: Annotated[bytes, Meta(min_length=32, max_length=32)]
     # Rows of float32.
     directions: memoryview
+
+
+class SetBasis(Message, frozen=True):
+    step: StepKey
+    basis: Basis
 
 
 class SealedShare(Struct, frozen=True, array_like=True):
     context: ShareContext
     sealed_seed: SealedSeed
     # Those of the worker's share.
-    random_products: Annotated[tuple[float, ...], Meta(min_length=32, max_length=32)]
-    # In fixed-point units.
+    random_products: Annotated[
+        tuple[float, ...], Meta(min_length=RANDOM_PRODUCT_COUNT, max_length=RANDOM_PRODUCT_COUNT)
+    ]
+    # In the share's units.
     max_norm: float
 
 
 class CheckShares(Message, frozen=True):
-    """Answered by a list with one CheckedShare per share, or None for each that is refused."""
-
     step: StepKey
-    # Set in a worker's first request of the step.
-    basis: Basis | None
-    shares: Annotated[tuple[SealedShare, ...], Meta(max_length=MAX_SHARES_PER_REQUEST)]
-
-
-class CheckedShare(Struct, frozen=True, array_like=True):
-    """In fixed-point units."""
-
-    # Those of the custodian's share, which is the mask plus the noise; see Projection.
-    products: tuple[float, ...]
-    # The estimate for the whole update without its noise.
-    norm: float
+    # The worker whose SetBasis applies.
+    coordinator_name: str
+    # Unknown to nodes; see CustodianLinks.get_random_seed.
+    random_seed: Annotated[bytes, Meta(min_length=32, max_length=32)]
+    shares: tuple[SealedShare, ...]
 
 
 class ReleaseSum(Message, frozen=True):
-    """Ends the step. Answered by a ReleasedSum.
-
-    member_indexes must be exactly the members whose shares were accepted, and whose min_member_count is met.
-    """
+    """Ends the step. Answered by a ReleasedSum."""
 
     step: StepKey
+    # Those of all CheckShares of the step.
     member_indexes: frozenset[int]
     # From the seeds of the service's noise. A single protected member could otherwise subtract the
     # supplementary noise, which also hides the nodes with disclosure="operator".
     salt: Annotated[bytes, Meta(max_length=32)]
+    # For the shares and bases that have not arrived yet. Their members are then omitted.
+    max_wait_seconds: Seconds = 0.0
 
 
 class ReleasedSum(Struct, frozen=True):
-    """In fixed-point units."""
+    """Includes every requested member that it does not omit. Values are in step units."""
 
-    # Of int64: the sum of the members' masks, their noise and the supplementary noise.
-    data: memoryview
-    supplement_fingerprint: tuple[float, float, float, float]
+    # By member index.
+    omissions: dict[int, Omission]
+    # Of float64, with one row for each included member in the order of their indexes: the result of
+    # Projector.add_share for the custodian's share, followed by the estimated norm of the update.
+    products: bytes = b""
+    # Of int32: the sum of the custodian's shares and the supplementary noise. Empty without a member.
+    data: memoryview = memoryview(b"")
+    supplement_fingerprint: tuple[float, float, float, float] = (0.0, 0.0, 0.0, 0.0)
 
 
-CustodianRequest = GetSessionKey | CheckShares | ReleaseSum
+CustodianRequest = GetSessionKey | SetBasis | CheckShares | ReleaseSum

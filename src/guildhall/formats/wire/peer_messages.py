@@ -75,25 +75,27 @@ class NoisyUpdate(NamedTuple):
     noise_seed: bytes | None
 
 
-class ShareSum(NamedTuple):
-    # Of int64: the sum of a worker's accepted shares.
-    data: memoryview
-    # The sum of the fingerprints that the custodian stated for their masks.
-    mask_fingerprint: tuple[float, ...]
-
-
 class NoiseReport(Message, frozen=True):
-    """See protection.release."""
+    """See worker.noise_exchange."""
 
     topic: Topic
     updates: tuple[NoisyUpdate, ...]
-    share_sum: ShareSum | None
+
+
+class ShareSum(Message, frozen=True):
+    """Follows a NoiseReport with protected updates."""
+
+    topic: Topic
+    # Of int32: the sum of the worker's shares of those updates, in step units.
+    data: memoryview
 
 
 class ReleaseOutcome(Message, frozen=True):
     topic: Topic
     # By member index. Empty if the step applies every reported update.
     skip_reasons: dict[int, Reason]
+    # Without skip_reasons: the rows of ReleasedSum.products for the receiver's members.
+    products: bytes = b""
 
 
-PeerMessage = SharedValue | VectorSlice | ProbeEvaluation | NoiseReport | ReleaseOutcome
+PeerMessage = SharedValue | VectorSlice | ProbeEvaluation | NoiseReport | ShareSum | ReleaseOutcome

@@ -59,15 +59,13 @@ UPDATE_RELATIVE_TOLERANCE = 1e-4
 SUPPLEMENT_RELATIVE_TOLERANCE = 1e-6
 SECOND_MOMENT_RELATIVE_TOLERANCE = 1e-4
 LOSS_TOLERANCE = 1e-5
-# The norm of the fixed-point error is a sum over all parameters, so it is close to its expectation.
-ROUNDING_MARGIN = 1.1
 
 
 class RecomputationResult(Struct):
     steps: list[int] = []
     verdict_count: int = 0
     score_count: int = 0
-    # The part of score_count whose tolerance includes fixed-point rounding. max_score_error omits it.
+    # The part of score_count that estimates a second-order expansion. max_score_error omits it.
     protected_score_count: int = 0
     max_score_error: float = 0.0
     # The distance between the replayed and the committed model, relative to the median applied update.
@@ -251,12 +249,11 @@ def compute_residual(
 ) -> tuple[Vector64, float]:
     """Return next_weights minus the replayed model, and the tolerance of its norm.
 
-    The tolerance covers rounding each stored weight once, and the updates' float32 and fixed-point errors.
+    The tolerance covers rounding each stored weight once, and the updates' float32 errors.
     """
     norms = [norm for chunk in chunks for norm in chunk.applied_norms]
     tolerance = FLOAT32_UNIT_ROUNDOFF * np.linalg.norm(next_weights)
     tolerance += UPDATE_RELATIVE_TOLERANCE * np.linalg.norm(norms)
-    tolerance += ROUNDING_MARGIN * np.sqrt(sum(chunk.rounding_variance for chunk in chunks))
     # The supplementary noise is computed in float32, and added to the updates in it.
     tolerance += SUPPLEMENT_RELATIVE_TOLERANCE * np.linalg.norm(inputs.supplementary_noise)
     change = sum((chunk.applied_sum for chunk in chunks), inputs.supplementary_noise)

@@ -10,6 +10,7 @@ import numpy as np
 
 from guildhall.data.batch import Batch
 from guildhall.data.hashing import derive_seed
+from guildhall.testing.checks.reference_rounding import Alternatives
 from guildhall.testing.checks.reference_training import Vector64
 
 DIRECTION_COUNT = 4
@@ -50,22 +51,16 @@ class ProtectedScoring:
         self._get_directions = functools.cache(self._compute_directions)
 
     def find_other_score(
-        self, update: Vector64, score: float, tolerance: float, rounding_error: float
+        self, update: Vector64, score: float, tolerance: float, alternatives: Alternatives
     ) -> float | None:
-        """Return the expected score, or None if score matches it.
-
-        rounding_error bounds the change of a product of update with a unit vector by fixed-point rounding.
-        """
+        """Return the expected score, or None if score matches it."""
         expected_scores = []
         for offset in 0.0, *(sign * size for size in DRAW_TOLERANCES for sign in (1, -1)):
             directions = self._get_directions(offset)
             products = directions @ update
             expected_scores.append(float(-self._gradient @ update - np.square(products).mean() / 2))
-            errors = rounding_error * np.linalg.norm(directions, axis=1)
-            margin = (
-                rounding_error * np.linalg.norm(self._gradient) + (errors * (abs(products) + errors)).mean()
-            )
-            if abs(score - expected_scores[-1]) <= tolerance + margin:
+            slope = -self._gradient - products @ directions / len(products)
+            if abs(alternatives.reduce_error(score - expected_scores[-1], slope)) <= tolerance:
                 return None
         return expected_scores[0]
 

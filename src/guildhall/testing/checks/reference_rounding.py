@@ -1,4 +1,4 @@
-"""The 8-bit rounding of docs/traversal-learning.md, written without guildhall.codecs.
+"""The rounding of 8-bit visits and of 16-bit shares, written without guildhall.codecs.
 
 Rounding is discontinuous. An element of a float64 gradient that is within float32 error of a boundary may
 correctly have either level, so the checks accept both for it, and for no other element.
@@ -17,6 +17,11 @@ from guildhall.testing.checks.reference_training import Baseline, Vector64
 BLOCK_LENGTH = 64
 # The float32 error of a gradient's element, relative to the largest element of its block.
 BOUNDARY_MARGIN = 2.0**-19
+# The float32 error of a protected update's element, relative to its size plus the update's root mean square.
+SHARE_RELATIVE_MARGIN = 3e-5
+# In units: the float32 error of adding the noise, and the limit of an element without the noise.
+SHARE_ABSOLUTE_MARGIN = 8e-6
+MAX_SHARE_UNITS = 4095
 
 
 class Alternatives(NamedTuple):
@@ -66,6 +71,18 @@ def subtract_alternatives(residual: Vector64, alternatives: Sequence[Alternative
             return residual
         residual[indexes[chosen]] -= differences[chosen]
         indexes, differences = np.delete(indexes, chosen), np.delete(differences, chosen)
+
+
+def round_share(
+    update: Vector64, noise: Vector64, unit: float, relative_margin: float = SHARE_RELATIVE_MARGIN
+) -> tuple[Vector64, Alternatives]:
+    """Return a protected update as it is applied. unit is the result of compute_share_unit."""
+    sizes, noise_levels = np.abs(update) / unit, np.rint(noise / unit)
+    levels = np.rint(positions := (update + noise) / unit)
+    margins = relative_margin * (sizes + np.sqrt(np.square(sizes).mean())) + SHARE_ABSOLUTE_MARGIN
+    indexes = np.flatnonzero(np.abs(positions - levels) > 0.5 - margins)
+    levels = levels.clip(noise_levels - MAX_SHARE_UNITS, noise_levels + MAX_SHARE_UNITS)
+    return unit * levels, Alternatives(indexes, unit * np.sign(positions - levels)[indexes])
 
 
 def round_weights(

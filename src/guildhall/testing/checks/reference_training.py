@@ -10,7 +10,7 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Entries, Status
+from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Entries, Reason, Status
 from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
 from guildhall.accounting.noise_floor import get_min_sample_count
 from guildhall.accounting.profiles import (
@@ -26,7 +26,6 @@ from guildhall.formats.entries import count_used_samples
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
 from guildhall.protection.noise_keys import find_noise_seed
-from guildhall.protection.shares import compute_unit
 
 Vector64 = NDArray[np.float64]
 # The variance per element of a whole batch's noise, relative to the squared learning rate.
@@ -35,6 +34,10 @@ NOISE_VARIANCE = 0.81
 FLOOR_VISIT_COUNT = 8
 MAX_SIGNAL_RATIO = 0.3
 MAX_OWN_SIGNAL_RATIO = 2
+# The deviation of a protected update's noise, in its units.
+MIN_NOISE_UNITS = 0.625
+MAX_NOISE_UNITS = 8
+UNITS_PER_SAMPLE = 1.5
 
 
 class Baseline(Protocol):
@@ -85,31 +88,45 @@ class OptimizerStep:
         return update * (1 - discount / 1000)
 
     def compute_noise(self, record: StepRecord, entry: np.void, noise_key: bytes) -> Vector64:
-        """Return the noise in the update of entry. Only its random numbers come from the system's code."""
+        """Return the unrounded noise of entry. Only its random numbers come from the system's code."""
         seed = find_noise_seed(noise_key, entry["noise_nonce"].tobytes())
         if not entry["has_noise"] or seed is None:
             # With a nonce from another key, the replay then differs from the model by the noise.
             return np.zeros(len(self._second_moment))
         sample_count = _discount_samples(entry, _count_samples(entry))
-        return self._expand_noise(
-            record, seed, int(entry["member_index"]), sample_count, entry["is_protected"]
-        )
+        deviation = compute_noise_deviation(record, sample_count)
+        if entry["is_protected"]:
+            deviation = max(deviation, MIN_NOISE_UNITS * compute_share_unit(record, entry))
+        return deviation * self._expand_noise(record, seed, int(entry["member_index"]))
 
     def compute_supplement(
         self, spec: ModelSpec, record: StepRecord, entries: Entries, noise_keys: Mapping[int, bytes]
     ) -> Vector64:
         """Return the step's supplementary noise from entries alone. See NoiseChecker for noise_keys."""
-        seeds: tuple[dict[int, bytes], dict[int, bytes]] = ({}, {})
-        for entry in _select_noisy_entries(entries):
-            seed = find_noise_seed(
-                noise_keys.get(int(entry["node_index"]), b""), entry["noise_nonce"].tobytes()
-            )
-            seeds[entry["is_protected"]][int(entry["member_index"])] = seed or b""
-        service_seed = combine_seeds("service", seeds[0])
-        custodian_seed = combine_seeds("custodian", seeds[1], combine_seeds("salt", seeds[0]))
-        custodian_count, service_count = count_supplement_samples(spec, record, entries)
-        noise = self._expand_noise(record, custodian_seed, SUPPLEMENT_INDEX, custodian_count, True)
-        return noise + self._expand_noise(record, service_seed, SUPPLEMENT_INDEX, service_count, False)
+
+        def find_seeds(rows: Entries) -> dict[int, bytes]:
+            columns = rows["member_index"].tolist(), rows["node_index"].tolist(), rows["noise_nonce"]
+            return {
+                index: find_noise_seed(noise_keys.get(node_index, b""), nonce.tobytes()) or b""
+                for index, node_index, nonce in zip(*columns, strict=True)
+            }
+
+        is_applied, is_protected = entries["status"] == Status.APPLIED, entries["is_protected"] > 0
+        is_operator = entries["noise_nonce"].any(axis=1) & ~is_protected
+        # The salt is chosen before it is known whose min_member_count the step meets.
+        has_passed = is_applied | (entries["reason"] == Reason.SMALL_GROUP)
+        salt = combine_seeds("salt", find_seeds(entries[is_operator & has_passed]))
+        custodian_seed = combine_seeds("custodian", find_seeds(entries[is_protected & is_applied]), salt)
+        service_seed = combine_seeds("service", find_seeds(entries[is_operator & is_applied]))
+        custodian_deviation, service_deviation = (
+            compute_noise_deviation(record, count)
+            for count in count_supplement_samples(spec, record, entries)
+        )
+        # The custodian rounds a float32 product, so this repeats its precision.
+        unit, values = compute_step_unit(record), self._expand_noise(record, custodian_seed, SUPPLEMENT_INDEX)
+        units = np.rint(np.float32(custodian_deviation / unit) * values.astype(np.float32))
+        service_noise = service_deviation * self._expand_noise(record, service_seed, SUPPLEMENT_INDEX)
+        return np.asarray(service_noise + unit * units)
 
     def advance_second_moment(
         self, total_update: Vector64, applied_fraction: float, rate_factor: float = 1.0
@@ -118,14 +135,26 @@ class OptimizerStep:
         rate, gradient = rate_factor * self._policy.second_moment_rate, total_update / self._step_sizes
         return np.asarray((1 - rate * applied_fraction) * self._second_moment + rate * gradient**2)
 
-    def _expand_noise(
-        self, record: StepRecord, seed: bytes, index: int, sample_count: float, is_rounded: bool
-    ) -> Vector64:
+    def _expand_noise(self, record: StepRecord, seed: bytes, index: int) -> Vector64:
         key = StepKey(record.epoch, record.step)
-        noise = expand_noise(seed, key, index, len(self._second_moment), deviation=1).astype(np.float64)
-        noise *= self._learning_rate * math.sqrt(NOISE_VARIANCE * sample_count / record.batch_size)
-        unit = compute_unit(record.learning_rate, record.batch_size)
-        return np.asarray(np.rint(noise / unit) * unit) if is_rounded else noise
+        return expand_noise(seed, key, index, len(self._second_moment), deviation=1).astype(np.float64)
+
+
+def compute_noise_deviation(record: StepRecord, sample_count: float) -> float:
+    return record.learning_rate * math.sqrt(NOISE_VARIANCE * sample_count / max(1, record.batch_size))
+
+
+def compute_step_unit(record: StepRecord) -> float:
+    size = record.learning_rate / 1024 * math.sqrt(4096 / min(4096, max(1, record.batch_size)))
+    return 2.0 ** math.floor(math.log2(size))
+
+
+def compute_share_unit(record: StepRecord, entry: np.void) -> float:
+    """Return the unit to which the update of a protected entry is rounded."""
+    sample_count, step_unit = _count_samples(entry), compute_step_unit(record)
+    deviation = compute_noise_deviation(record, _discount_samples(entry, sample_count))
+    min_unit = deviation / min(MAX_NOISE_UNITS, UNITS_PER_SAMPLE * math.sqrt(max(1, sample_count)))
+    return step_unit * max(1, math.ceil(min_unit / step_unit - 1e-9))
 
 
 def count_floor_samples(spec: ModelSpec, record: StepRecord, entry: np.void) -> int:

@@ -15,11 +15,11 @@ from guildhall.accounting import noise_floor
 from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.records import StepRecord
 from guildhall.config import CustodianConfig, TlsConfig
-from guildhall.custodian.core import CustodianCore, ReleaseJob
+from guildhall.custodian.core import CustodianCore
+from guildhall.custodian.jobs import ReleaseJob, expand_share
 from guildhall.custodian.server import serve_custodian
-from guildhall.formats.wire.custodian_messages import ReleaseSum
+from guildhall.formats.wire.custodian_messages import ReleasedSum, ReleaseSum
 from guildhall.formats.wire.step_messages import StepKey
-from guildhall.protection import shares
 from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
 from guildhall.protection.sealing import format_custodian_key
 from guildhall.testing.simulator.loop import ViolationError
@@ -41,23 +41,26 @@ class ReleaseLog:
 
     def record_release(self, job: ReleaseJob) -> None:
         """Covers the sums of aborted steps too. The noise is expanded again, at the sealed floor."""
-        step, indexes = job.request.step, job.request.member_indexes
+        step, contexts = job.step, [share.context for share in job.included]
+        subject = f"the sum of {step}"
         if step in self.sums:
-            raise ViolationError(f"{job.request} was answered after the sum of {self.sums[step]}")
-        self.sums[step] = indexes
-        included = [share for share in job.batch.accepted if share.context.member_index in indexes]
-        contexts = [share.context for share in included]
-        if len(indexes) < max(context.min_member_count for context in contexts):
-            raise ViolationError(f"{job.request} has fewer members than one of {contexts} demands")
-        actual = np.frombuffer(job.result.data, np.int64).copy()
-        for share in included:
-            actual -= np.add(*share.expand_vectors(step, len(actual)))
+            raise ViolationError(f"{subject} was released after that of {self.sums[step]}")
+        self.sums[step] = frozenset(context.member_index for context in contexts)
+        if not contexts:
+            check_equal(f"{subject}, which has no member,", job.result, ReleasedSum(job.omissions))
+            return
+        if len(contexts) < max(context.min_member_count for context in contexts):
+            raise ViolationError(f"{subject} has fewer members than one of {contexts} demands")
+        actual = np.frombuffer(job.result.data, np.int32).astype(np.int64)
+        for context, share_seeds, _ in job.included:
+            share = expand_share(step, context, share_seeds, np.empty(len(actual), np.float32))
+            actual -= context.unit_multiple * share.astype(np.int64)
         weight = max(each.floor_weight for each in contexts) - sum(each.noise_weight for each in contexts)
-        seeds = {share.context.member_index: share.seeds.noise for share in included}
+        seeds = {share.context.member_index: share.seeds.noise for share in job.included}
         deviation = contexts[0].sample_deviation * math.sqrt(max(0, weight) / 10**6)
-        seed = combine_seeds("custodian", seeds, job.request.salt)
-        if np.abs(actual - expand_noise(seed, step, SUPPLEMENT_INDEX, len(actual), deviation)).max() > 1:
-            raise ViolationError(f"the sum of {job.request} lacks the noise of its floor")
+        seed = combine_seeds("custodian", seeds, job.salt)
+        if np.abs(actual - expand_noise(seed, step, SUPPLEMENT_INDEX, len(actual), deviation)).max() > 0.51:
+            raise ViolationError(f"{subject} lacks the noise of its floor")
 
     def check_record(self, record: StepRecord) -> None:
         """A released sum may be lost on its way. Then the step applies no protected update."""
@@ -70,7 +73,7 @@ class ReleaseLog:
 
 class _ObservedCore(CustodianCore):
     def __init__(self, process: Process, log: ReleaseLog) -> None:
-        super().__init__(AUTHORITY.key)
+        super().__init__(AUTHORITY.key, thread_count=2)
         self._process = process
         self._log = log
 
@@ -80,7 +83,7 @@ class _ObservedCore(CustodianCore):
 
 class _ObservedRelease(ReleaseJob):
     def __init__(self, job: ReleaseJob, process: Process, log: ReleaseLog) -> None:
-        super().__init__(job.batch, job.request)
+        super().__init__(**vars(job))
         # The server would turn an exception into an error response.
         self._record = functools.partial(process.scheduler.schedule_call, 0, log.record_release, self)
 
@@ -102,10 +105,9 @@ async def run_custodian(process: Process, tls: TlsConfig, port: int, log: Releas
 
 @contextlib.contextmanager
 def scale_protection() -> Iterator[None]:
-    """Scale the floor to the model, round within the tolerances of the reference, and seed the masks."""
+    """Scale the floor to the model, and seed the masks."""
     with (
         patch.object(noise_floor, "MIN_SAMPLE_COUNT", MIN_SAMPLE_COUNT),
-        patch.object(shares, "MIN_UNITS_PER_ELEMENT", 1 << 17),
         patch("secrets.token_bytes", random.Random(0).randbytes),
     ):
         yield

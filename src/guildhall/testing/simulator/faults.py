@@ -62,6 +62,7 @@ class SharePhase(PacketKind):
     """The further phases of a step with protected members."""
 
     SHARE = "ShareReply"
+    BASIS = "SetBasis"
     CHECK = "CheckShares"
     REPORT = "NoiseReport"
     RELEASE = "ReleaseSum"

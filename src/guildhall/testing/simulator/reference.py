@@ -22,6 +22,7 @@ from guildhall.learning.planner import derive_permutation_seed, get_sample_index
 from guildhall.learning.validation_pool import select_samples
 from guildhall.testing.checks.reference_curvature import ProtectedScoring
 from guildhall.testing.checks.reference_noise import NoiseChecker
+from guildhall.testing.checks.reference_rounding import Alternatives
 from guildhall.testing.checks.reference_schedule import ReferenceSchedule
 from guildhall.testing.checks.reference_training import (
     OptimizerStep,
@@ -35,7 +36,11 @@ from guildhall.testing.simulator import model
 from guildhall.testing.simulator.loop import ViolationError
 from guildhall.testing.simulator.model import Floats
 from guildhall.testing.simulator.occurrences import Occurrence, Occurrences
-from guildhall.testing.simulator.rounding import compute_visit_gradient
+from guildhall.testing.simulator.rounding import (
+    choose_recorded_update,
+    compute_visit_gradient,
+    list_share_roundings,
+)
 
 # The cluster computes in float32 and the reference in float64. One member's update is about 1e-3.
 WEIGHT_TOLERANCE = 5e-7
@@ -185,13 +190,17 @@ class StepReplay:
         subject = _describe_entry(record, entry)
         check_equal(f"the profile version {subject}", entry["profile_version"], member.profile_version)
         samples = self._read_path(record, member, entry)
-        update = self._compute_update(record, entry, samples)
+        updates = self._list_updates(record, entry, samples)
+        update = choose_recorded_update(updates, entry)
         skills = [rule.skill for rule in member.rules if isinstance(rule, MaxTotalSkillGain)]
         member.skill_totals = {skill: member.skill_totals.get(skill, 0) for skill in skills}
         self._count_occurrences(record, member, entry)
         status = Status(entry["status"])
         margins = (-WEIGHT_TOLERANCE, WEIGHT_TOLERANCE)
-        verdicts = (self._evaluate_rules(member, samples, update, margin) for margin in margins)
+        candidates = [update] if status == Status.APPLIED else updates
+        verdicts = (
+            self._evaluate_rules(member, samples, each, margin) for each in candidates for margin in margins
+        )
         if status != Status.SKIPPED and status not in verdicts:
             raise ViolationError(
                 f"the status {subject} is {status.name} for update={update}, rules={member.rules}, "
@@ -222,14 +231,18 @@ class StepReplay:
         check_equal(f"the excluded_count {subject}", entry["excluded_count"], count - len(rows))
         return samples[rows]
 
-    def _compute_update(self, record: StepRecord, entry: np.void, samples: Batch) -> Floats:
+    def _list_updates(self, record: StepRecord, entry: np.void, samples: Batch) -> list[Floats]:
+        """Return one update, or several if an element of a protected one is on a rounding boundary."""
         gradient = compute_visit_gradient(self._weights, samples, record.step, entry)
         optimizer = self._create_optimizer()
         floor_count = count_floor_samples(model.SPEC, record, entry)
         update = optimizer.compute_update(
             gradient, len(samples), record.batch_size, int(entry["discount"]), floor_count
         )
-        return update + optimizer.compute_noise(record, entry, model.NOISE_KEY)
+        noise = optimizer.compute_noise(record, entry, model.NOISE_KEY)
+        return (
+            list_share_roundings(record, entry, update, noise) if entry["is_protected"] else [update + noise]
+        )
 
     def _evaluate_rules(self, member: _Member, samples: Batch, update: Floats, margin: float) -> Status:
         task_names = [model.TASKS[index].name for index in samples.tasks]
@@ -258,7 +271,9 @@ class StepReplay:
             score = compute_score(update, validation, subset) * 1e9
             if entry["is_protected"]:
                 actual = int(entry["score"]) / 1e9
-                other = protected_scoring.find_other_score(update, actual, SCORE_TOLERANCE / 1e9, 0.0)
+                other = protected_scoring.find_other_score(
+                    update, actual, SCORE_TOLERANCE / 1e9, Alternatives()
+                )
                 score = (actual if other is None else other) * 1e9
             _check_close(f"the score {subject}", entry["score"], score, SCORE_TOLERANCE)
             if record.validation_draw:

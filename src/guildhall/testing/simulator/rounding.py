@@ -2,14 +2,20 @@
 
 import numpy as np
 
+from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.records import StepRecord
 from guildhall.data.batch import Batch
 from guildhall.formats.entries import Codec
 from guildhall.learning.planner import derive_visit_seed
-from guildhall.testing.checks.reference_rounding import round_gradient, round_weights
+from guildhall.testing.checks.reference_rounding import round_gradient, round_share, round_weights
+from guildhall.testing.checks.reference_training import compute_share_unit
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.model import FEATURE_COUNT, Floats
 
 _TENSOR_LENGTHS = FEATURE_COUNT, FEATURE_COUNT
+# Covers the difference between the cluster's second moment and the reference's.
+_SHARE_MARGIN = 2e-4
+_SIGNS = Fingerprinter(model.SEED, model.PARAMETER_COUNT).signs
 
 
 def compute_visit_gradient(weights: Floats, samples: Batch, step: int, entry: np.void) -> Floats:
@@ -29,3 +35,16 @@ def compute_visit_gradient(weights: Floats, samples: Batch, step: int, entry: np
     seed = derive_visit_seed(model.SEED, step, int(entry["member_index"]))
     encoder_part, _ = round_gradient(encoder_gradient, _TENSOR_LENGTHS, seed)
     return np.concatenate([encoder_part, compute_errors(trunk) @ activations])
+
+
+def list_share_roundings(record: StepRecord, entry: np.void, update: Floats, noise: Floats) -> list[Floats]:
+    rounded, alternatives = round_share(update, noise, compute_share_unit(record, entry), _SHARE_MARGIN)
+    roundings = [rounded]
+    for index, difference in zip(*alternatives, strict=True):
+        roundings += [each + difference * np.eye(len(each))[index] for each in roundings]
+    return roundings
+
+
+def choose_recorded_update(updates: list[Floats], entry: np.void) -> Floats:
+    """With four parameters, a fingerprint is the update with other signs."""
+    return min(updates, key=lambda update: np.abs(_SIGNS * update - entry["fingerprint"]).sum())

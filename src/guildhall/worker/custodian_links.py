@@ -12,7 +12,7 @@ from guildhall.errors import GuildhallError, UnavailableError
 from guildhall.formats.wire.custodian_messages import CUSTODIAN_IDLE_TIMEOUT_SECONDS, GetSessionKey
 from guildhall.formats.wire.protocols import CUSTODIAN_PROTOCOL
 from guildhall.formats.wire.step_messages import SessionKey
-from guildhall.protection.shares import create_seed
+from guildhall.protection.key_streams import create_seed
 from guildhall.transport.rpc import CONNECT_TIMEOUT_FACTOR, RpcClient
 from guildhall.transport.tls import create_tls_context
 
@@ -71,6 +71,14 @@ class CustodianLinks:
             self._random_seeds = {index: create_seed()}
         return self._random_seeds[index]
 
+    def is_usable(self, session_key: SessionKey) -> bool:
+        return self._find_link(session_key) is not None
+
+    def send_message(self, session_key: SessionKey, message: object) -> None:
+        """Send message at most once to the process that has session_key. Nothing reports its loss."""
+        if link := self._find_link(session_key):
+            link.client.send_notification(message)
+
     async def call_custodian(
         self,
         session_key: SessionKey,
@@ -80,13 +88,13 @@ class CustodianLinks:
         timeout_seconds: float,
     ) -> T:
         """Send request at most once to the process that has session_key. Raises GuildhallError."""
-        link = next((link for link in self._links if link.session_key == session_key), None)
-        if link is None:
+        if (link := self._find_link(session_key)) is None:
             raise UnavailableError(f"no usable custodian has session_key={session_key.public_key.hex()}")
         try:
             response = await link.client.call(request, response_type, timeout_seconds)
             if not is_valid(response):
                 raise UnavailableError(f"its answer to {type(request).__name__} has a wrong size or value")
+            link.backoff_seconds = 0.0
             return response
         except UnavailableError as error:
             link.backoff_seconds = min(2 * link.backoff_seconds or 1, MAX_BACKOFF_SECONDS)
@@ -94,11 +102,8 @@ class CustodianLinks:
             self._set_session_key(link, None, error)
             raise
 
-    def record_release(self, session_key: SessionKey) -> None:
-        """Only a whole step resets the backoff, because a slow process answers its first requests in time."""
-        for link in self._links:
-            if link.session_key == session_key:
-                link.backoff_seconds = 0.0
+    def _find_link(self, session_key: SessionKey) -> _Link | None:
+        return next((link for link in self._links if link.session_key == session_key), None)
 
     async def _poll_link(self, link: _Link) -> None:
         timeout_seconds = CONNECT_TIMEOUT_FACTOR * CUSTODIAN_IDLE_TIMEOUT_SECONDS

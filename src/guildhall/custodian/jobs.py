@@ -1,0 +1,117 @@
+"""The custodian's computations. Each owns the arrays that it changes, so any thread may run it."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from guildhall.accounting.entries import FINGERPRINT_SIZE
+from guildhall.accounting.noise_floor import compute_supplement_weights, scale_deviation
+from guildhall.codecs.shares import Share, create_custodian_share
+from guildhall.errors import InvalidInputError
+from guildhall.formats.weights import Vector
+from guildhall.formats.wire.custodian_messages import Omission, ReleasedSum, SealedShare, ShareContext
+from guildhall.formats.wire.step_messages import StepKey
+from guildhall.protection.key_streams import expand_mask_bits
+from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
+from guildhall.protection.projections import (
+    Floats,
+    Projector,
+    ShareTotal,
+    compute_exact_fingerprint,
+    estimate_norm,
+    get_random_rows,
+)
+from guildhall.protection.sealing import SeedOpener, ShareSeeds
+
+
+class WaitingShare(NamedTuple):
+    share: SealedShare
+    random_seed: bytes
+
+
+class AcceptedShare(NamedTuple):
+    context: ShareContext
+    seeds: ShareSeeds
+    # A row of ReleasedSum.products.
+    products: Floats
+
+
+def expand_share(step: StepKey, context: ShareContext, seeds: ShareSeeds, noiseless_share: Vector) -> Share:
+    """See create_custodian_share."""
+    length = len(noiseless_share)
+    noise = expand_noise(seeds.noise, step, context.member_index, length, context.noise_deviation)
+    return create_custodian_share(expand_mask_bits(seeds.mask, length), noise, noiseless_share)
+
+
+@dataclass(eq=False)
+class CheckJob:
+    step: StepKey
+    shares: Sequence[WaitingShare]
+    projector: Projector
+    opener: SeedOpener
+    total: ShareTotal
+    # By member index. None if the share is refused.
+    results: dict[int, AcceptedShare | None] = field(default_factory=dict)
+
+    def check_shares(self) -> None:
+        """Set results, and add the accepted shares to total."""
+        self.results = {each.share.context.member_index: self._check_share(*each) for each in self.shares}
+
+    def _check_share(self, sealed: SealedShare, random_seed: bytes) -> AcceptedShare | None:
+        context, length = sealed.context, self.projector.length
+        try:
+            seeds = self.opener.open_seed(sealed.sealed_seed, self.step, context)
+        except InvalidInputError:
+            return None
+        rows = get_random_rows(random_seed, length)
+        noiseless_share = rows.allocate_vector()
+        share = expand_share(self.step, context, seeds, noiseless_share[:length])
+        random_products = rows.multiply_vector(noiseless_share) + sealed.random_products
+        if (norm := estimate_norm(random_products, length, sealed.max_norm, seeds.rounding_level)) is None:
+            return None
+        products = self.projector.add_share(share, context.unit_multiple, self.total)
+        return AcceptedShare(context, seeds, np.append(products, context.unit_multiple * norm))
+
+
+@dataclass(eq=False)
+class ReleaseJob:
+    """totals add up to the shares of included and excluded. included is in the order of member indexes."""
+
+    step: StepKey
+    fingerprint_seed: int
+    salt: bytes
+    totals: Sequence[ShareTotal]
+    included: Sequence[AcceptedShare]
+    excluded: Sequence[AcceptedShare]
+    omissions: dict[int, Omission]
+
+    def compute_sum(self) -> None:
+        """Set result."""
+        if not self.included:
+            self.result = ReleasedSum(self.omissions)
+            return
+        total = self.totals[0]
+        for each in self.totals[1:]:
+            total += each
+        for context, seeds, _ in self.excluded:
+            share = expand_share(self.step, context, seeds, np.empty(len(total), np.float32))
+            total -= np.int32(context.unit_multiple) * share
+        fingerprint = self._add_supplement(total)
+        products = b"".join(share.products.data for share in self.included)
+        self.result = ReleasedSum(self.omissions, products, total.data, tuple(fingerprint.tolist()))
+
+    def _add_supplement(self, total: ShareTotal) -> Floats:
+        """Return the fingerprint of the supplementary noise."""
+        contexts = [share.context for share in self.included]
+        if not (weight := compute_supplement_weights([context.terms for context in contexts]).custodian):
+            return np.zeros(FINGERPRINT_SIZE)
+        deviation = scale_deviation(max(context.sample_deviation for context in contexts), weight)
+        seeds = {share.context.member_index: share.seeds.noise for share in self.included}
+        seed = combine_seeds("custodian", seeds, self.salt)
+        noise = np.rint(expand_noise(seed, self.step, SUPPLEMENT_INDEX, len(total), deviation)).astype(
+            np.int32
+        )
+        total += noise
+        return compute_exact_fingerprint(noise, self.fingerprint_seed).astype(np.float64)

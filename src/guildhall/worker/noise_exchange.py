@@ -1,0 +1,127 @@
+"""The exchange in which the workers of a step bring the noise of its sum up to the floor.
+
+In each round, every worker reports its noisy updates to the first. That one either names members to skip,
+after which all report again, or ends the exchange: it adds the protected sum and the supplementary noise to
+its total. Only a refused share, a node's own min_member_count or a failure of the custodian causes a second
+round. The custodian is asked only in the first.
+"""
+
+from collections.abc import Sequence
+from typing import cast
+
+import numpy as np
+
+from guildhall.accounting.entries import Reason
+from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.noise_floor import (
+    compute_deviation,
+    compute_supplement_weights,
+    count_admitted_members,
+)
+from guildhall.accounting.records import SupplementaryNoise
+from guildhall.dataplane.peers import PeerNetwork
+from guildhall.formats.weights import Vector
+from guildhall.formats.wire.peer_messages import NoiseReport, NoisyUpdate, ReleaseOutcome, ShareSum, Topic
+from guildhall.formats.wire.step_messages import StartStep
+from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
+from guildhall.protection.projections import ShareTotal
+from guildhall.worker.release import SumRelease
+from guildhall.worker.shares import ShareCollector
+
+
+class NoiseExchange:
+    """worker_names are those of the epoch, in the same order on every worker.
+
+    shares is set if the plan has a session key.
+    """
+
+    def __init__(
+        self,
+        plan: StartStep,
+        peers: PeerNetwork,
+        worker_names: Sequence[str],
+        fingerprinter: Fingerprinter,
+        shares: ShareCollector | None,
+        release: SumRelease,
+    ) -> None:
+        # Empty except on the first worker.
+        self.supplements: list[SupplementaryNoise] = []
+        self._plan = plan
+        self._peers = peers
+        self._worker_names = worker_names
+        self._fingerprinter = fingerprinter
+        self._shares = cast(ShareCollector, shares)
+        self._release = release
+        self._round_index = 0
+
+    async def run_round(self, updates: Sequence[NoisyUpdate], total: Vector) -> dict[int, Reason]:
+        """Return the members of all workers to skip. Call this again without them, until there are none."""
+        peers, first_name = self._peers, self._worker_names[0]
+        self._round_index += 1
+        peers.send_message([first_name], NoiseReport(self._get_topic("noise report"), tuple(updates)))
+        # It follows the report, so that it is transferred during the request to the custodian.
+        if protected := _select_protected(updates):
+            peers.send_message([first_name], ShareSum(self._get_topic("share sum"), self._shares.total.data))
+        if peers.name == first_name:
+            await self._answer_reports(total)
+        outcome = cast(ReleaseOutcome, await peers.receive_message(first_name, self._get_topic("outcome")))
+        if protected:
+            self._shares.custodian_products = outcome.products
+        return outcome.skip_reasons
+
+    async def _answer_reports(self, total: Vector) -> None:
+        report_topic, topic = self._get_topic("noise report"), self._get_topic("outcome")
+        reports = {
+            name: cast(NoiseReport, await self._peers.receive_message(name, report_topic)).updates
+            for name in self._worker_names
+        }
+        updates = [update for report in reports.values() for update in report]
+        protected, others = _select_protected(updates), [each for each in updates if each.noise_seed]
+        seeds = {update.member_index: cast(bytes, update.noise_seed) for update in others}
+        skip_reasons: dict[int, Reason] = {}
+        if protected and not self._release.is_requested:
+            skip_reasons = await self._release.request_sum(protected, combine_seeds("salt", seeds))
+        unadmitted = _list_unadmitted(others, len(protected) - len(skip_reasons))
+        if skip_reasons := skip_reasons | dict.fromkeys(unadmitted, Reason.SMALL_GROUP):
+            self._peers.send_message(self._worker_names, ReleaseOutcome(topic, skip_reasons))
+            return
+        # The other workers continue while this one adds.
+        for name, report in reports.items():
+            products = self._release.encode_products(each.member_index for each in _select_protected(report))
+            self._peers.send_message([name], ReleaseOutcome(topic, {}, products))
+        weights = compute_supplement_weights(
+            [update.terms for update in protected], [update.terms for update in others]
+        )
+        if protected:
+            names = [name for name, report in reports.items() if _select_protected(report)]
+            noise = self._release.add_sum(await self._add_share_sums(names), weights.custodian, total)
+            if noise.weight:
+                self.supplements.append(noise)
+        if weights.service:
+            self._add_service_noise(combine_seeds("service", seeds), weights.service, total)
+
+    async def _add_share_sums(self, names: Sequence[str]) -> ShareTotal:
+        total = np.zeros_like(self._shares.total)
+        for name in names:
+            share_sum = cast(ShareSum, await self._peers.receive_message(name, self._get_topic("share sum")))
+            total += np.frombuffer(share_sum.data, np.int32)
+        return total
+
+    def _add_service_noise(self, seed: bytes, weight: int, total: Vector) -> None:
+        deviation = compute_deviation(self._plan.learning_rate, self._plan.batch_size, weight)
+        noise = expand_noise(seed, self._plan.key, SUPPLEMENT_INDEX, len(total), deviation)
+        np.add(total, noise, out=total)
+        fingerprint = tuple(self._fingerprinter.compute_fingerprint(noise).tolist())
+        self.supplements.append(SupplementaryNoise("service", weight, fingerprint))
+
+    def _get_topic(self, name: str) -> Topic:
+        return Topic(self._plan.key.epoch, self._plan.key.step, f"{name} {self._round_index}")
+
+
+def _select_protected(updates: Sequence[NoisyUpdate]) -> list[NoisyUpdate]:
+    return [update for update in updates if update.noise_seed is None]
+
+
+def _list_unadmitted(updates: Sequence[NoisyUpdate], other_member_count: int) -> list[int]:
+    member_count = count_admitted_members([each.min_member_count for each in updates], other_member_count)
+    return [each.member_index for each in updates if each.min_member_count > member_count]

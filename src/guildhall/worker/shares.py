@@ -1,0 +1,191 @@
+"""One step's shares on one worker: their products, their sum, and their submission to the custodian.
+
+Call order: check_reply for each visit, then the rounds of a NoiseExchange, then create_results.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable
+from typing import NamedTuple, cast
+
+import numpy as np
+
+from guildhall.accounting.control import Member
+from guildhall.accounting.entries import FINGERPRINT_SIZE, Reason, Status
+from guildhall.accounting.noise_floor import count_floor_samples
+from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.codecs.shares import Share, compute_step_unit
+from guildhall.dataplane.arena import Shared
+from guildhall.errors import InvalidInputError
+from guildhall.formats.entries import DISCOUNT_SCALE
+from guildhall.formats.weights import Vector
+from guildhall.formats.wire import custodian_messages as messages
+from guildhall.formats.wire.agent_messages import ProtectedReply, ShareReply
+from guildhall.formats.wire.step_messages import SessionKey
+from guildhall.learning.contribution import FilterResult
+from guildhall.learning.curvature import score_products
+from guildhall.learning.step_scoring import UpdateScore
+from guildhall.learning.update import UpdateNorms, compute_max_norm, compute_noisy_max_norm
+from guildhall.learning.verdict import Verdict
+from guildhall.protection.projections import Floats, Projector, get_random_rows
+from guildhall.protection.shares import create_share_context
+from guildhall.protection.verdicts import read_verdict
+from guildhall.scoring.jobs import SharedBaseline
+from guildhall.system.computation_runner import ComputationRunner
+from guildhall.transport.tensors import view_tensor
+from guildhall.worker.custodian_links import CustodianLinks
+from guildhall.worker.plan import StepPlan
+
+logger = logging.getLogger(__name__)
+
+
+class ShareServices(NamedTuple):
+    """The parts of a worker that outlive a step."""
+
+    parameter_count: int
+    custodians: CustodianLinks
+    runner: ComputationRunner
+    coordinator_name: str
+
+
+class _SubmittedShare(NamedTuple):
+    share: Share
+    unit_multiple: int
+    # See Projector.add_share.
+    products: Floats
+    verdict: Verdict
+
+
+class ShareCollector:
+    def __init__(
+        self, plan: StepPlan, services: ShareServices, baseline: Awaitable[Shared[SharedBaseline]]
+    ) -> None:
+        self.total = np.zeros(services.parameter_count, np.int32)
+        # Set by the NoiseExchange. See ReleaseOutcome.products.
+        self.custodian_products = b""
+        self._plan = plan.message
+        self._control = plan.control
+        self._session_key = cast(SessionKey, plan.message.session_key)
+        self._services = services
+        self._baseline = baseline
+        self._step_unit = compute_step_unit(plan.message.learning_rate, plan.batch_size)
+        self._random_seed = services.custodians.get_random_seed(plan.step)
+        self._unsent_shares: list[messages.SealedShare] = []
+        self._directions: Shared[Vector] | None = None
+        self._projector: Projector | None = None
+        # By member index.
+        self._submitted: dict[int, _SubmittedShare] = {}
+
+    async def send_basis(self) -> None:
+        """A host's coordinator calls this at the start of the step."""
+        directions = await self._get_directions()
+        basis = self._create_basis(memoryview(directions.value.tobytes()))
+        # A reused slot could contain a member's update, which must not reach the custodian.
+        directions.verify()
+        self._services.custodians.send_message(self._session_key, messages.SetBasis(self._plan.key, basis))
+
+    async def check_reply(
+        self,
+        reply: ProtectedReply,
+        member: Member,
+        skill_totals: MemberTotals,
+        row_count: int,
+        min_member_count: int,
+    ) -> Verdict:
+        """Return the member's verdict. An applied one holds only if the NoiseExchange does not skip it."""
+        try:
+            verdict = read_verdict(reply, member.profile.rules, skill_totals)
+            if not isinstance(reply, ShareReply):
+                return verdict
+            share = view_tensor("share", reply.share, np.int16, self.total.shape)
+        except InvalidInputError as error:
+            logger.warning("step=%d skips member_id=%s: %s", self._plan.key.step, member.member_id, error)
+            return Verdict(Status.SKIPPED, Reason.INVALID)
+        if not self._services.custodians.is_usable(self._session_key):
+            return Verdict(Status.SKIPPED, Reason.NO_CUSTODIAN)
+        context = create_share_context(
+            self._control.manifest.model,
+            self._plan.learning_rate,
+            self._plan.batch_size,
+            member_index=member.index,
+            row_count=row_count,
+            discount=self._plan.discounts[member.index],
+            min_member_count=min_member_count,
+        )
+        await self._submit_share(share, context, reply.sealed_seed, row_count)
+        projector = await self._get_projector()
+        products = await self._services.runner.run_computation(
+            "projection", lambda: projector.add_share(share, context.unit_multiple, self.total)
+        )
+        self._submitted[member.index] = _SubmittedShare(share, context.unit_multiple, products, verdict)
+        return verdict
+
+    def discard_share(self, member_index: int) -> None:
+        submitted = self._submitted.pop(member_index)
+        # The old array may be in an unclaimed ShareSum.
+        self.total = self.total - np.int32(submitted.unit_multiple) * submitted.share
+
+    def verify_inputs(self) -> None:
+        """Raises ExpiredHandleError if the directions' slot was reused while shares were multiplied."""
+        if self._directions:
+            self._directions.verify()
+
+    def create_results(self) -> tuple[dict[int, FilterResult], dict[int, UpdateScore]]:
+        """Both are by member index."""
+        results, scores = {}, {}
+        rows = (
+            np.frombuffer(self.custodian_products).reshape(len(self._submitted), -1)
+            if self._submitted
+            else ()
+        )
+        for (index, submitted), row in zip(sorted(self._submitted.items()), rows, strict=True):
+            products = self._step_unit * (submitted.products + row[:-1])
+            norms = UpdateNorms(self._step_unit * row[-1] / self._get_discount_factor(index), 0.0)
+            fingerprint = products[:FINGERPRINT_SIZE].astype(np.float32)
+            results[index] = FilterResult(submitted.verdict, fingerprint, norms, products[-1])
+            scores[index] = score_products(products[FINGERPRINT_SIZE:-1])
+        return results, scores
+
+    async def _submit_share(
+        self, share: Share, context: messages.ShareContext, sealed_seed: bytes, row_count: int
+    ) -> None:
+        rows = get_random_rows(self._random_seed, len(share))
+        products = await self._services.runner.run_computation(
+            "random rows", lambda: rows.multiply_share(share)
+        )
+        max_norm = self._get_discount_factor(context.member_index) * self._compute_max_norm(row_count)
+        unit = self._step_unit * context.unit_multiple
+        self._unsent_shares.append(
+            messages.SealedShare(context, sealed_seed, tuple(products.tolist()), max_norm / unit)
+        )
+        # The replies that arrived together leave in one message.
+        await asyncio.sleep(0)
+        if shares := tuple(self._unsent_shares):
+            self._unsent_shares.clear()
+            name = self._services.coordinator_name
+            message = messages.CheckShares(self._plan.key, name, self._random_seed, shares)
+            self._services.custodians.send_message(self._session_key, message)
+
+    async def _get_directions(self) -> Shared[Vector]:
+        baseline = await self._baseline
+        self._directions = self._directions or cast(Shared[Vector], baseline.value.directions)
+        return self._directions
+
+    async def _get_projector(self) -> Projector:
+        directions = await self._get_directions()
+        self._projector = self._projector or Projector(self._create_basis(directions.value.data))
+        return self._projector
+
+    def _create_basis(self, directions: memoryview) -> messages.Basis:
+        return messages.Basis(len(self.total), self._control.manifest.seed, directions)
+
+    def _get_discount_factor(self, member_index: int) -> float:
+        return 1 - self._plan.discounts[member_index] / DISCOUNT_SCALE
+
+    def _compute_max_norm(self, row_count: int) -> float:
+        plan, length = self._plan, len(self.total)
+        floor_count = count_floor_samples(self._control.manifest.model, row_count)
+        return min(
+            compute_max_norm(self._control.policy, length, plan.batch_size, row_count),
+            compute_noisy_max_norm(plan.learning_rate, length, plan.batch_size, row_count, floor_count),
+        )
