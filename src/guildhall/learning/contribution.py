@@ -6,14 +6,15 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.entries import Entries
+from guildhall.accounting.entries import FINGERPRINT_SIZE, Entries
 from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.backends.vector_kernels import Array, Block, Input, Output, define_kernel
 from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
 from guildhall.formats.weights import Vector
 from guildhall.learning.update import UpdateBuilder, UpdateNorms
-from guildhall.learning.vectors import compute_dot_product
 from guildhall.learning.verdict import Verdict
 
 get_fingerprinter = functools.lru_cache(1)(Fingerprinter)
@@ -45,13 +46,25 @@ class FilterResult(NamedTuple):
     label_product: float = 0.0
 
 
-def create_filter_result(
-    step: UpdateParameters, update: Vector, norms: UpdateNorms, verdict: Verdict, label_direction: Vector
-) -> FilterResult:
-    """Return the result of an update that passed the rules."""
-    fingerprinter = get_fingerprinter(step.control.manifest.seed, update.size)
-    label_product = compute_dot_product(update, label_direction)
-    return FilterResult(verdict, fingerprinter.compute_fingerprint(update), norms, label_product)
+@define_kernel(Input(np.float32), Output(np.float32), Input(np.int8), Input(np.float32))
+def _add_and_measure(block: Block, update: Array, total: Array, signs: Array, direction: Array) -> None:
+    total.store(total.load() + (values := update.load()))
+    block.add_to_sum(values * signs.load().astype(np.float32), FINGERPRINT_SIZE)
+    block.add_to_sum(values * direction.load())
+
+
+@functools.lru_cache(1)
+def _get_signs(seed: int, parameter_count: int) -> NDArray[np.int8]:
+    return get_fingerprinter(seed, parameter_count).signs.astype(np.int8)
+
+
+def apply_update(
+    step: UpdateParameters, update: Vector, total: Vector, label_direction: Vector
+) -> tuple[Vector, float]:
+    """Add update to total, and return its fingerprint and its label product."""
+    signs = _get_signs(step.control.manifest.seed, len(update))
+    *fingerprint, label_product = _add_and_measure(update, total, signs, label_direction)
+    return np.array(fingerprint, np.float32), label_product
 
 
 def record_filter_results(entries: Entries, results: Sequence[FilterResult]) -> None:
