@@ -38,6 +38,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Format versions](format-versions.md) | Unknown against damaged data, and keeping the first release off upgraded data |
 | [Replica repair](replica-repair.md) | Copying the head first and the history later |
 | [etcd guard](etcd-guard.md) | Restarting etcd safely on old, empty or corrupt disks |
+| [Reconfiguration](reconfiguration.md) | Changing the hosts of a running cluster |
 | [etcd failover](etcd-failover.md) | Starting an election from a stalled client, and why an absent replica is not evicted |
 | [Restore](restore.md) | Suspending whatever a lost change could have withdrawn |
 | [Money](money.md) | Recorded decimal places, payments within the revenue, and revenues that a shell cannot change |

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import httpx
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from guildhall.accounting import events
 from guildhall.accounting.pay_rules import PayRules
@@ -18,6 +19,7 @@ from guildhall.api.app import OPERATIONS, create_app
 from guildhall.api.context import Services
 from guildhall.api.renewals import MAX_SUCCESSOR_COUNT
 from guildhall.api.tickets import MAX_EARLIER_REQUEST_COUNT
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Example, encode_examples
 from guildhall.errors import UnavailableError
@@ -27,6 +29,7 @@ from guildhall.schemas.ordered_writes import SUBJECTS_BY_OPERATION, TICKET_HEADE
 from guildhall.transport.certificates import Authority, create_key_and_request
 from tests.api.test_races import MemoryAssets
 from tests.support.coroutines import run_async
+from tests.support.etcd_simulation import create_topology
 from tests.support.member_keys import create_signing_key, sign_state
 from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger
 
@@ -204,12 +207,12 @@ async def create_api(write=None, earlier_write=None):
         await ledger.metadata.append_change(change)
     store = DelayingStore(ledger.store)
     metadata = ledger.create_metadata(store)
-    treasury = Treasury(store, metadata, ledger.replicas, quorum_size=2)
+    treasury = Treasury(store, metadata, ledger.replicas)
     services = Services(
         SimpleNamespace(
             store=store, metadata=metadata, treasury=treasury, replicas=ledger.replicas, max_running_reads=1
         ),
-        SimpleNamespace(failure_timeout_seconds=60, quorum_size=2),
+        ConfigurationTracker(replace(create_topology(3), round_trip_seconds=15)),
         Authority.create("agents"),
     )
     transport = httpx.ASGITransport(create_app(services))

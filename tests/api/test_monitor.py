@@ -6,8 +6,10 @@ from types import SimpleNamespace
 import pytest
 
 from guildhall.api import monitor
+from guildhall.config.cluster import ConfigurationTracker
 from tests.api.test_delayed_writes import create_api
 from tests.support.coroutines import run_async
+from tests.support.etcd_simulation import create_topology
 
 ANSWER = SimpleNamespace(pause_reason=None)
 OUTAGE_REASON = "no majority of the replicas answers; ledger-1: unreachable; ledger-2: unreachable"
@@ -45,7 +47,7 @@ async def test_stalled_head_without_a_majority_of_replicas_is_a_pause(
         replicas=SimpleNamespace(get_statuses=get_statuses), metadata=SimpleNamespace(latest_view=view)
     )
     cluster_monitor = monitor.ClusterMonitor(
-        ledger, SimpleNamespace(failure_timeout_seconds=1, quorum_size=2)
+        ledger, ConfigurationTracker(create_topology(3, [f"ledger-{index}" for index in range(3)]))
     )
     with pytest.raises(asyncio.CancelledError):
         await cluster_monitor.poll_replicas()

@@ -8,6 +8,9 @@ from guildhall.cluster.readiness import Readiness, wait_for_replicas
 from guildhall.errors import ConflictError
 from tests.support.cluster import create_test_spec, run_cluster
 from tests.support.commands import run_guildhall
+from tests.support.etcd_simulation import create_topology
+
+TOPOLOGY = create_topology(3, [f"ledger-{index}" for index in range(3)])
 
 
 def test_down_refuses_the_replica_that_the_quorum_needs(tmp_path):
@@ -28,7 +31,8 @@ def test_down_refuses_the_replica_that_the_quorum_needs(tmp_path):
 def test_replicas_of_another_release_count_as_running_while_their_etcd_members_serve(monkeypatch):
     states = {f"ledger-{index}": Readiness(None, is_member_serving=index < 2) for index in range(3)}
     monkeypatch.setattr(stop_check, "fetch_readiness", AsyncMock(return_value=states))
-    config = Mock(topology=Mock(quorum_size=2, failure_timeout_seconds=0))
+    config = Mock(topology=TOPOLOGY)
+    monkeypatch.setattr(stop_check, "REJOIN_TIMEOUT", 0)
     with pytest.raises(ConflictError, match="--force"):
         asyncio.run(stop_check.check_replicas_may_stop(config, ["ledger-1"]))
 
@@ -40,6 +44,7 @@ def test_replica_that_misses_some_requests_counts_as_running(monkeypatch, late_p
         return {name: Readiness(None, is_member_serving=value) for name, value in is_serving.items()}
 
     monkeypatch.setattr(stop_check, "fetch_readiness", AsyncMock(side_effect=map(create_states, range(100))))
-    config = Mock(topology=Mock(quorum_size=2, failure_timeout_seconds=0.1))
+    config = Mock(topology=TOPOLOGY)
+    monkeypatch.setattr(stop_check, "REJOIN_TIMEOUT", 1)
     with pytest.raises(ConflictError, match="--force"):
         asyncio.run(stop_check.check_replicas_may_stop(config, ["ledger-1"]))

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire.step_messages import HostLayout, StoreResult, WorkerStatus
 from guildhall.orchestrator import storage
@@ -103,7 +104,8 @@ async def test_failing_uploader_ends_its_epoch_only_if_another_worker_could_stor
         epoch=1, pool=pool, hosts=[HostLayout(("cut",))], list_uploaders=lambda: ["cut"]
     )
     uploader = Uploader(membership, SimpleNamespace(send_messages=fail_upload))
-    writer = storage.LedgerWriter(create_topology(3), None, SimpleNamespace(get_statuses=get_statuses))
+    replicas = SimpleNamespace(get_statuses=get_statuses, tracker=ConfigurationTracker(create_topology(3)))
+    writer = storage.LedgerWriter(create_topology(3), None, replicas)
     previous = SimpleNamespace(head=None, progress=None, state=SimpleNamespace(control=None))
     with pytest.raises(expected_error):
         await writer.commit_group(1, previous, [], uploader, None)

@@ -13,12 +13,14 @@ import uvloop
 
 from guildhall.cluster.ports import allocate_ports
 from guildhall.config import LedgerConfig, ReplicaEndpoint, Topology, load_config, write_config
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.etcd.client import EtcdClient
 from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
 from guildhall.ledger.etcd.generations import split_cluster_id
 from guildhall.ledger.etcd.supervisor import EtcdSupervisor
+from guildhall.ledger.keyspace.configuration import CONFIGURATION_READ, decode_configuration
 from guildhall.ledger.keyspace.transactions import Get, Put, ValueCondition
 from guildhall.system.runtime import configure_process, exit_with_parent, run_until_signal
 from guildhall.testing.faults.processes import send_signal
@@ -152,10 +154,14 @@ class EtcdCluster:
         return Gateway(self._session, get_client_url(self.topology.replicas[index]), timeout_seconds)
 
     async def wait_until_serving(self, *indexes):
-        """Wait until each replica's member commits a transaction."""
+        """Wait until each replica's member commits a transaction, and the ledger has its configuration."""
 
         async def probe_members():
-            return [await self.create_gateway(index).run_transaction([], []) for index in indexes]
+            results = [
+                await self.create_gateway(index).run_transaction([], [CONFIGURATION_READ])
+                for index in indexes
+            ]
+            return all(map(decode_configuration, results))
 
         await retry_until_available(probe_members)
 
@@ -230,4 +236,4 @@ if __name__ == "__main__":
     exit_with_parent()
     ledger_config = load_config(Path(sys.argv[1]), LedgerConfig)
     configure_process(ledger_config.name)
-    run_until_signal(EtcdSupervisor(ledger_config).run())
+    run_until_signal(EtcdSupervisor(ledger_config, ConfigurationTracker(ledger_config.topology)).run())

@@ -27,27 +27,33 @@ class ModelCluster:
     election_count: int = 0
     started_member_ids: set[int] = field(default_factory=set)
 
-    def get_membership(self):
-        return Membership(self.claimed_member_id, self.claim_revision, dict(self.member_ids))
+    @property
+    def quorum_size(self):
+        return len(self.member_ids) // 2 + 1
+
+    def get_membership(self, configuration):
+        return Membership(configuration, self.claimed_member_id, self.claim_revision, dict(self.member_ids))
 
     def propose_entry(self, leader, connected_nodes, generator):
-        """Replicate one entry to a random subset. Return that subset if it is a quorum."""
+        """Replicate one entry to a random subset. Return that subset, which need not be a quorum."""
         members = [node for node in connected_nodes if self.is_member(node)]
-        quorum_size = len(self.member_ids) // 2 + 1
         vote_count = sum(node.member_log[-1:] <= leader.member_log[-1:] for node in members)
-        if leader not in members or not leader.member_log or vote_count < quorum_size:
+        if leader not in members or not leader.member_log or vote_count < self.quorum_size:
             return []
         self.election_count += 1
         log = (*leader.member_log, get_first_term(split_cluster_id(self.cluster_id)[1]) + self.election_count)
         receivers = [node for node in members if node is leader or _is_delivered(node, generator)]
         for node in receivers:
             node.store_log(log)
-        return receivers if len(receivers) >= quorum_size else []
+        return receivers
 
-    def apply_step(self, step):
+    def apply_step(self, step, configuration):
         """Apply a committed replacement step. Return the ID of an added member."""
         match step:
-            case ClaimRemoval(member_id, revision) if revision == self.claim_revision:
+            case ClaimRemoval(member_id, revision, version) if (revision, version) == (
+                self.claim_revision,
+                configuration.version,
+            ):
                 self.claimed_member_id, self.claim_revision = member_id, revision + 1
             case RemoveMember(member_id):
                 self.member_ids = {

@@ -1,4 +1,4 @@
-"""Drives the production guard and replacement planner through seeded faults, on a model of etcd.
+"""Drives the production guard and membership planner through seeded faults, on a model of etcd.
 
 A node's activities are generators that advance one step per tick while the node is not paused.
 """
@@ -7,11 +7,14 @@ import random
 from collections import Counter, defaultdict
 from dataclasses import dataclass, replace
 
+import msgspec
+
 from guildhall.config import ReplicaEndpoint, Topology
+from guildhall.config.cluster import ADOPTED_VERSION, ClusterConfiguration, get_majority_size
 from guildhall.ledger.etcd.commit_position import CommitPosition
 from guildhall.ledger.etcd.generations import derive_member_id, get_first_term, split_cluster_id
 from guildhall.ledger.etcd.guard import Guard, Inspect, Register, RunMember
-from guildhall.ledger.etcd.membership import MAX_STEP_COUNT, AddMember, plan_replacement_step
+from guildhall.ledger.etcd.membership import MAX_STEP_COUNT, AddMember, plan_membership_step
 from guildhall.ledger.etcd.messages import Phase, Report
 from tests.support.etcd_model import BOOTSTRAP_DIGEST, BOOTSTRAP_LOG, ModelCluster, get_position
 
@@ -31,10 +34,14 @@ FAULTS = (
 )
 
 
-def create_topology(replica_count):
+def create_topology(replica_count, names="abcde"):
     ports = {"port": 1, "guard_port": 2, "etcd_client_port": 3, "etcd_peer_port": 4}
-    replicas = (ReplicaEndpoint(name=name, host="localhost", **ports) for name in "abcde"[:replica_count])
+    replicas = (ReplicaEndpoint(name=name, host="localhost", **ports) for name in names[:replica_count])
     return Topology(replicas=tuple(replicas), workers=())
+
+
+def create_configuration(replica_count, names="abcde"):
+    return ClusterConfiguration.from_topology(create_topology(replica_count, names))
 
 
 @dataclass(frozen=True)
@@ -43,22 +50,31 @@ class Disk:
     promised_generation: int = 0
     ledger_id: int = BOOTSTRAP_DIGEST
     commit_position: CommitPosition | None = None
+    configuration: ClusterConfiguration | None = None
+    is_new: bool = False
 
 
 class Node:
-    def __init__(self, simulation, name):
+    def __init__(self, simulation, name, disk):
         self.simulation = simulation
         self.name = name
-        self.disk = Disk(BOOTSTRAP_LOG)
+        self.topology = simulation.topology
+        self.disk = disk
         self.old_disks = [self.disk]
-        self.is_paused = self.is_lagging = self.is_disk_full = False
+        self.is_paused = self.is_lagging = self.is_disk_full = self.is_lost = self.is_confirmed = False
         self.guard = self.task = self.member = None
         self.member_log = ()
 
     def start_process(self):
         incarnation = f"{self.name}{self.simulation.tick}"
-        self.guard = Guard(self.simulation.topology, self.name, incarnation, self.disk.promised_generation)
-        self.pollers = [self._poll_peer(peer) for peer in self.simulation.nodes.values()]
+        disk = self.disk
+        self.guard = Guard(
+            self.topology, self.name, incarnation, disk.promised_generation, disk.configuration
+        )
+        self.pollers = {}
+        # As in MemberRunner.
+        self.ledger_id = self.guard.own_configuration.ledger_id
+        self.is_confirmed = False
 
     def kill_process(self):
         self.guard = self.member = None
@@ -69,8 +85,14 @@ class Node:
         self.disk = replace(self.disk, log=log, ledger_id=split_cluster_id(self.member.cluster_id)[0])
 
     def run_tick(self):
-        for poller in self.pollers:
+        self.pollers = {
+            name: self.pollers.get(name) or self._poll_peer(self.simulation.nodes[name])
+            for name in (self.name, *self.guard.peers)
+        }
+        for poller in self.pollers.values():
             next(poller)
+        if not self.guard.is_configuration_stored and self.simulation.generator.random() < 0.1:
+            self._store_configuration()
         self.guard.advance_time(TICK_SECONDS)
         if self.task is not self.guard.task:
             self.task, self.member = self.guard.task, None
@@ -80,13 +102,13 @@ class Node:
     def _poll_peer(self, peer):
         while True:
             request = self.guard.get_request(peer.name)
-            status = yield from self._call_peer(peer, Node._answer_poll, request)
+            status = yield from self.call_peer(peer, Node._answer_poll, request)
             self.guard.handle_response(peer.name, request, status)
 
     def _answer_poll(self, request):
         return self.guard.handle_request(request)
 
-    def _call_peer(self, peer, handler, *arguments):
+    def call_peer(self, peer, handler, *arguments):
         """Return the handler's result, or None on a timeout. The request may still arrive afterward."""
         responses = []
 
@@ -110,7 +132,11 @@ class Node:
             position = get_position(self.disk.log, self.disk.ledger_id)
             digest = BOOTSTRAP_DIGEST if self.disk.log == BOOTSTRAP_LOG else None
             report = Report(
-                position, error, bootstrap_digest=digest, commit_position=self.disk.commit_position
+                position,
+                error,
+                bootstrap_digest=digest,
+                commit_position=self.disk.commit_position,
+                is_new=self.disk.is_new and not self.disk.log,
             )
             self.guard.handle_report(report)
         elif isinstance(task, Register | RunMember):
@@ -122,6 +148,7 @@ class Node:
                 assert not is_lost, "an entry was lost according to a commit position"
             is_same_ledger = not self.disk.log or self.disk.ledger_id == ledger_id
             if is_same_ledger and self._promise_generation(generation):
+                self.ledger_id = ledger_id
                 yield from (
                     self._register_member(task) if isinstance(task, Register) else self._run_member(task)
                 )
@@ -138,38 +165,104 @@ class Node:
             self.disk = replace(self.disk, promised_generation=max(generation, self.disk.promised_generation))
         return not self.is_disk_full
 
+    def _store_configuration(self):
+        """Return False if the disk refuses the write."""
+        configuration = self.guard.own_configuration
+        if not self.guard.is_configuration_stored and configuration.ledger_id == self.ledger_id:
+            if self.is_disk_full:
+                return False
+            self.old_disks.append(self.disk)
+            self.disk = replace(self.disk, configuration=configuration)
+            self.guard.handle_stored_configuration(configuration)
+        return True
+
     def _register_member(self, task):
         peer = self.simulation.nodes[task.peer.name]
+        if not (membership := (yield from self.fetch_membership(peer, task.cluster_id))):
+            return
+        configuration = membership.configuration
+        self.guard.handle_configuration(configuration)
+        if not (self._store_configuration() and configuration.has_replica(self.guard.replica)):
+            return
+        self.is_confirmed = True
+        if not self.disk.log and self.name not in configuration.all_voters:
+            self.disk = replace(self.disk, is_new=True)
+        member_id = None
+        if self.name in configuration.voters:
+            if not (
+                member_id := (yield from self._replace_member(peer, task.cluster_id, configuration.version))
+            ):
+                return
+            self.simulation.event_counts["registration"] += 1
+        self.guard.handle_registration(task.cluster_id, member_id)
+
+    def _replace_member(self, peer, cluster_id, version):
+        member_id = None
         for _ in range(MAX_STEP_COUNT):
-            membership = yield from self._call_peer(peer, Node._read_membership)
-            if membership is None:
-                return
-            step = plan_replacement_step(self.name, self.simulation.nodes, membership)
-            result = yield from self._call_peer(peer, Node._commit_step, step)
-            if step == AddMember(self.name) and result and result[0] == task.cluster_id and result[1]:
-                self.simulation.event_counts["registration"] += 1
-                self.guard.handle_registration(*result)
-                return
+            membership = yield from self.fetch_membership(peer, cluster_id)
+            if not membership or not self.simulation.is_version_current(membership, version, member_id):
+                return None
+            if member_id:
+                return member_id
+            step = plan_membership_step(self.name, membership)
+            result = yield from self.call_peer(peer, Node._commit_step, step)
+            member_id = step == AddMember(self.name) and result and result[0] == cluster_id and result[1]
+        return None
+
+    def _remove_surplus_members(self, cluster_id):
+        while True:
+            yield from range(2 if self.guard.own_configuration.joint_voters else 100)
+            while (
+                (membership := (yield from self.fetch_membership(self, cluster_id)))
+                and membership.list_surplus_names()
+                and self.name in membership.configuration.voters
+            ):
+                yield from self.call_peer(
+                    self, Node._commit_step, plan_membership_step(self.name, membership)
+                )
+
+    def fetch_membership(self, peer, cluster_id=None):
+        result = yield from self.call_peer(peer, Node._read_membership)
+        return result[1] if result and cluster_id in (None, result[0]) else None
 
     def _read_membership(self):
         cluster = self.simulation.commit_entry(self)
-        return cluster and cluster.get_membership()
+        configuration = self.simulation.configuration
+        return cluster and configuration and (cluster.cluster_id, cluster.get_membership(configuration))
 
     def _commit_step(self, step):
         cluster = self.simulation.commit_entry(self)
-        return cluster and (cluster.cluster_id, cluster.apply_step(step))
+        return cluster and (cluster.cluster_id, cluster.apply_step(step, self.simulation.configuration))
+
+    def _probe_member(self, cluster_id):
+        own, adopted = self.guard.own_configuration, None
+        if own.version == 0:
+            adopted = msgspec.structs.replace(
+                own, version=ADOPTED_VERSION, ledger_id=split_cluster_id(cluster_id)[0]
+            )
+        if cluster := self.simulation.commit_entry(self, adopted):
+            self.guard.handle_configuration(self.simulation.configuration)
+            self.disk = replace(self.disk, is_new=False)
+        return cluster
 
     def _run_member(self, task):
-        started_member_ids = self.simulation.get_cluster(task.cluster_id).started_member_ids
-        assert task.member_id not in started_member_ids, "a member was started twice"
-        started_member_ids.add(task.member_id)
+        if not self._store_configuration():
+            return
+        self.is_confirmed = True
+        cluster = self.simulation.get_cluster(task.cluster_id)
+        assert task.member_id not in cluster.started_member_ids, "a member was started twice"
+        cluster.started_member_ids.add(task.member_id)
         self.member, self.member_log = task, ()
         if task.seeded_replicas:
-            self.simulation.event_counts["generation"] += 1
+            names = [replica.name for replica in task.seeded_replicas]
+            cluster.member_ids = {name: derive_member_id(task.cluster_id, name) for name in names}
+            self.simulation.record_generation(self, names)
             self.store_log((*self.disk.log, get_first_term(split_cluster_id(task.cluster_id)[1])))
+        maintenance = self._remove_surplus_members(task.cluster_id)
         ticks_since_commit = REQUEST_TIMEOUT_TICKS
         while self.member and not self.simulation.is_removal_reported(self):
-            ticks_since_commit = 0 if self.simulation.commit_entry(self) else ticks_since_commit + 1
+            next(maintenance)
+            ticks_since_commit = 0 if self._probe_member(task.cluster_id) else ticks_since_commit + 1
             if not ticks_since_commit:
                 index = get_position(self.member_log, self.disk.ledger_id).index
                 self.disk = replace(
@@ -185,11 +278,15 @@ class GuardSimulation:
     def __init__(self, seed, replica_count):
         self.generator = random.Random(seed)
         self.topology = create_topology(replica_count)
-        self.nodes = {replica.name: Node(self, replica.name) for replica in self.topology.replicas}
+        self.nodes = {
+            replica.name: Node(self, replica.name, Disk(BOOTSTRAP_LOG)) for replica in self.topology.replicas
+        }
         self.tick = 0
         self.event_counts = Counter()
         self._clusters = {}
         self._committed_log = BOOTSTRAP_LOG
+        # The configuration after each entry, by the entry's term.
+        self._configurations = {BOOTSTRAP_LOG[-1]: None}
         self._scheduled_actions = defaultdict(list)
         self._blocked_links = set()
         self._damaged_node = None
@@ -208,30 +305,70 @@ class GuardSimulation:
         self._fault_rate = 0
         for _ in range(RECOVERY_TIMEOUT_TICKS):
             self._run_tick()
-            if all(node.member and node.guard.phase is Phase.SERVING for node in self.nodes.values()):
+            if self._is_recovered():
                 return True
         return False
 
-    def get_cluster(self, cluster_id):
-        if cluster_id not in self._clusters:
-            member_ids = {name: derive_member_id(cluster_id, name) for name in self.nodes}
-            self._clusters[cluster_id] = ModelCluster(cluster_id, member_ids)
-        return self._clusters[cluster_id]
+    @property
+    def configuration(self):
+        """The latest committed one."""
+        return self._configurations[self._committed_log[-1]]
 
-    def commit_entry(self, leader):
-        """Propose an entry and check the safety invariants. Return the cluster if it committed."""
+    def get_cluster(self, cluster_id):
+        """It has no members until its seed starts."""
+        return self._clusters.setdefault(cluster_id, ModelCluster(cluster_id, {}))
+
+    def record_generation(self, seed, names):
+        self.event_counts["generation"] += 1
+        configuration = seed.guard.own_configuration
+        self.event_counts["joint generation"] += bool(configuration.joint_voters)
+        self.event_counts["surplus seed"] += len(names) > len(configuration.voters)
+        term = get_first_term(split_cluster_id(seed.member.cluster_id)[1])
+        self._configurations[term] = self._configurations[seed.disk.log[-1]]
+
+    def is_version_current(self, membership, version, added_member_id):
+        """The check of MembershipEditor.register_member."""
+        return membership.configuration.version == version
+
+    def commit_entry(self, leader, configuration=None):
+        """Propose an entry and check the safety invariants. Return the cluster if it committed.
+
+        The entry writes configuration if that is the next version, also if only a later leader commits it.
+        """
         if leader.member is None:
             return None
         cluster = self.get_cluster(leader.member.cluster_id)
         peers = [node for node in self.nodes.values() if self._is_connected(leader, node)]
         if not (receivers := cluster.propose_entry(leader, peers, self.generator)):
             return None
-        assert len(receivers) >= self.topology.quorum_size, "a minority of the replicas committed an entry"
+        previous = self._configurations[leader.member_log[-2]]
+        if not configuration or configuration.version != 1 + (previous.version if previous else 0):
+            configuration = previous
+        self._configurations[leader.member_log[-1]] = configuration
+        if len(receivers) < cluster.quorum_size:
+            return None
         assert leader.member_log[: len(self._committed_log)] == self._committed_log, "an entry was lost"
         self._committed_log = leader.member_log
+        self._check_quorum({node.name for node in receivers})
         if leader is self._damaged_node:
             self._damaged_node = None
         return cluster
+
+    def _check_quorum(self, names):
+        configuration = self.configuration or ClusterConfiguration.from_topology(self.topology)
+        assert any(
+            len(names.intersection(voters)) >= get_majority_size(voters)
+            for voters in configuration.voter_sets
+        ), "a minority of the replicas committed an entry"
+        assert all(
+            self.nodes[name].member.seeded_replicas for name in names.difference(configuration.all_voters)
+        ), "a removed replica voted"
+
+    def _is_recovered(self):
+        voters = self.configuration.voters if self.configuration else self.nodes
+        return all(
+            self.nodes[name].member and self.nodes[name].guard.phase is Phase.SERVING for name in voters
+        )
 
     def is_removal_reported(self, node):
         """etcd exits when a peer answers that its member was removed."""
@@ -262,7 +399,7 @@ class GuardSimulation:
         for action in self._scheduled_actions.pop(self.tick, ()):
             action()
         for node in self.nodes.values():
-            if node.guard is None and self.generator.random() < 0.1:
+            if node.guard is None and not node.is_lost and self.generator.random() < 0.1:
                 node.start_process()
             elif node.guard and not node.is_paused:
                 node.run_tick()

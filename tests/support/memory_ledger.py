@@ -100,7 +100,7 @@ class MemoryLedger:
         return MetadataStore(store or self.store, self.replicas.get_control_state)
 
     def create_treasury(self, store=None):
-        return Treasury(store or self.store, self.create_metadata(store), self.replicas, quorum_size=2)
+        return Treasury(store or self.store, self.create_metadata(store), self.replicas)
 
     async def restore_from_dump(self):
         key_values = keys.create_restored_keys(await self.metadata.dump_keys())

@@ -14,6 +14,7 @@ from guildhall.api.rate_limits import RequestQueues
 from guildhall.api.reader import LedgerReader
 from guildhall.api.views import ViewThrottle
 from guildhall.config import Topology
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.data.tokenizer import Tokenizer
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.control.admission import Precondition
@@ -28,21 +29,27 @@ from guildhall.transport.certificates import Authority
 class Services:
     """The objects that all requests of one server share."""
 
-    def __init__(self, ledger: LedgerClient, topology: Topology, agent_authority: Authority) -> None:
+    def __init__(
+        self, ledger: LedgerClient, tracker: ConfigurationTracker, agent_authority: Authority
+    ) -> None:
         self.ledger = ledger
-        self.topology = topology
+        self.tracker = tracker
         self.agent_authority = agent_authority
         self.views = ViewThrottle(ledger.metadata.read_view, ledger.max_running_reads)
         self.reader = LedgerReader(ledger.replicas)
         self.breakdowns = BreakdownReader(ledger)
         # By ModelSpec. A download from the model hub can hang, so all uploads wait for one thread.
         self.tokenizers: LoadingCache[Tokenizer] = LoadingCache(max_size=1)
-        self.monitor = ClusterMonitor(ledger, topology)
+        self.monitor = ClusterMonitor(ledger, tracker)
         self.signer = CheckpointSigner(ledger, derive_service_key(agent_authority.key))
         self.long_task_lock = asyncio.Lock()
         self.queues = RequestQueues()
         self.reads = ReadAdmission(self.views.read_view)
         self.refusals = RefusalPacer()
+
+    @property
+    def topology(self) -> Topology:
+        return self.tracker.topology
 
 
 @dataclass

@@ -1,6 +1,7 @@
 """The entry point of an API server, which keeps no state of its own."""
 
 import asyncio
+import functools
 import gc
 import sys
 
@@ -9,6 +10,7 @@ from guildhall.api.context import Services
 from guildhall.api.routes.certificates import NODE_EXPIRY, get_earliest_node_expiry
 from guildhall.api.server import serve_https
 from guildhall.config import ApiConfig
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.etcd.local_reads import LocalReadClient
@@ -30,17 +32,17 @@ def run_api(config: ApiConfig) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
     gc.set_threshold(GC_THRESHOLD)
     start_metrics_server(config)
-    run_until_signal(run_with_certificate_reports(config, serve_api(config)))
+    run_until_signal(run_with_certificate_reports(config, functools.partial(serve_api, config)))
 
 
-async def serve_api(config: ApiConfig) -> None:
+async def serve_api(config: ApiConfig, tracker: ConfigurationTracker) -> None:
     asyncio.get_running_loop().set_default_executor(MeteredExecutor())
     agent_authority = Authority.load(config.agent_ca_file, config.agent_ca_key_file)
     async with (
-        LedgerClient(config.topology, config.tls, LocalReadClient) as ledger,
+        LedgerClient(config.topology, config.tls, LocalReadClient, tracker) as ledger,
         asyncio.TaskGroup() as tasks,
     ):
-        services = Services(ledger, config.topology, agent_authority)
+        services = Services(ledger, tracker, agent_authority)
         tasks.create_task(services.monitor.poll_replicas())
         tasks.create_task(services.monitor.poll_leader())
         tasks.create_task(services.signer.sign_periodically())

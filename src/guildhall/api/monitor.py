@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import time
 
-from guildhall.config import Topology
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import RateLimitError, UnavailableError
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.control.metadata import LedgerView
+from guildhall.ledger.keyspace.configuration import refresh_configuration
 from guildhall.ledger.replication.replica_messages import ReplicaStatus
 from guildhall.ledger.training.presence import PresenceTracker, read_presence_revisions
 
@@ -17,12 +18,12 @@ LEADER_TIMEOUT_FACTOR = 3
 
 
 class ClusterMonitor:
-    def __init__(self, ledger: LedgerClient, topology: Topology) -> None:
+    def __init__(self, ledger: LedgerClient, tracker: ConfigurationTracker) -> None:
         self._ledger = ledger
-        self._leader_timeout_seconds = LEADER_TIMEOUT_FACTOR * topology.failure_timeout_seconds
+        self._leader_timeout_seconds = LEADER_TIMEOUT_FACTOR * tracker.topology.failure_timeout_seconds
         # None for a replica that did not answer the last poll.
         self.replica_statuses: dict[str, ReplicaStatus | None] = {}
-        self._quorum_size = topology.quorum_size
+        self._tracker = tracker
         # The head's model_version when no majority of the replicas has accepted steps for the leader timeout.
         self._stalled_version: int | None = None
         self.is_heartbeat_overdue = False
@@ -35,8 +36,9 @@ class ClusterMonitor:
             self.replica_statuses = await self._ledger.replicas.get_statuses()
             view = self._ledger.metadata.latest_view
             version = view.head.model_version if view else None
-            accepting_count = len(self.replica_statuses) - len(self.list_pause_reasons())
-            if version != last_version or accepting_count >= self._quorum_size:
+            statuses = self.replica_statuses.items()
+            accepting_names = [name for name, status in statuses if status and not status.pause_reason]
+            if version != last_version or self._tracker.configuration.has_majority(accepting_names):
                 last_version, progress_time = version, time.monotonic()
             is_stalled = time.monotonic() - progress_time > self._leader_timeout_seconds
             self._stalled_version = version if is_stalled else None
@@ -58,13 +60,15 @@ class ClusterMonitor:
                 self.is_heartbeat_overdue = time.monotonic() - change_time > self._leader_timeout_seconds
                 revisions = await read_presence_revisions(self._ledger.store)
                 self._orchestrators.observe_revisions(revisions, time.monotonic())
+                await refresh_configuration(self._ledger.store, self._tracker)
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     def get_pause_reason(self, view: LedgerView) -> str | None:
         """The leader reports no reason while its requests to hung replicas are pending."""
         if view.head.model_version != self._stalled_version:
             return view.leader_status.pause_reason
-        if sum(map(bool, self.replica_statuses.values())) >= self._quorum_size:
+        answering_names = [name for name, status in self.replica_statuses.items() if status]
+        if self._tracker.configuration.has_majority(answering_names):
             return view.leader_status.pause_reason or "; ".join(self.list_pause_reasons())
         return "; ".join(["no majority of the replicas answers", *self.list_pause_reasons()])
 

@@ -20,8 +20,10 @@ from guildhall.cluster.layout import HOST_FILE
 from guildhall.cluster.readiness import Readiness, fetch_readiness
 from guildhall.cluster.stop_check import check_replica_may_be_replaced, check_replicas_may_stop
 from guildhall.config import LedgerConfig, TlsConfig, Topology, load_config
+from guildhall.config.cluster import ClusterConfiguration, ConfigurationTracker
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.data_directory import archive_ledger_data
+from guildhall.ledger.keyspace.configuration import refresh_configuration
 from guildhall.ledger.maintenance.backup import create_backup
 from guildhall.ledger.maintenance.restore import restore_replica
 
@@ -44,7 +46,8 @@ class AccessConfig(msgspec.Struct, frozen=True):
 def show_status(config_file: AccessConfigOption, as_json: JsonOption = False) -> None:
     """Show each replica's version, storage and repairs. Exits with 1 unless a majority is ready."""
     config = load_config(config_file, AccessConfig)
-    states = asyncio.run(fetch_readiness(config.topology, config.tls))
+    tracker = ConfigurationTracker(config.topology)
+    states = asyncio.run(fetch_readiness(config.topology, config.tls, tracker))
     if as_json:
         print_json({name: state.status for name, state in states.items()})
         for name, state in states.items():
@@ -52,7 +55,8 @@ def show_status(config_file: AccessConfigOption, as_json: JsonOption = False) ->
                 typer.echo(f"{name} is {state.problem}", err=True)
     else:
         _print_statuses(states)
-    if sum(state.problem is None for state in states.values()) < config.topology.quorum_size:
+        _print_configuration(tracker.configuration)
+    if not tracker.configuration.has_majority([name for name, state in states.items() if not state.problem]):
         raise typer.Exit(1)
 
 
@@ -114,7 +118,17 @@ def restore_from_backup(
 
 async def _create_backup(config: AccessConfig, backup_directory: Path) -> Head:
     async with LedgerClient(config.topology, config.tls) as ledger:
+        await refresh_configuration(ledger.store, ledger.tracker)
         return await create_backup(ledger.metadata, ledger.replicas, backup_directory)
+
+
+def _print_configuration(configuration: ClusterConfiguration) -> None:
+    if configuration.version:
+        typer.echo(
+            f"Configuration version {configuration.version}. Voters: {', '.join(configuration.voters)}."
+        )
+    if configuration.joint_voters or len(configuration.replicas) > len(configuration.voters):
+        typer.echo("A change of the replicas is unfinished. `guildhall deploy apply` completes or undoes it.")
 
 
 def _print_statuses(states: dict[str, Readiness]) -> None:

@@ -146,7 +146,9 @@ class LocalCluster(Host):
             sum(bool(self.get_pid(name)) for name in self.list_names("ledger")) >= topology.quorum_size
         )
         min_counts: dict[Role, int] = {
-            "ledger": topology.quorum_size if has_quorum else get_required_report_count(topology),
+            "ledger": topology.quorum_size
+            if has_quorum
+            else get_required_report_count(self.list_names("ledger")),
             "api": 1,
         }
         for role, min_count in min_counts.items():

@@ -3,16 +3,18 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from guildhall.config import ReplicaEndpoint, ServiceConfig, TlsConfig, Topology
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
-from guildhall.ledger.etcd.recovery import get_required_report_count
+from guildhall.ledger.etcd.recovery import has_enough_participants
 from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.configuration import CONFIGURATION_READ, track_configuration
 from guildhall.ledger.keyspace.transactions import Get
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.replication.replica_messages import ReplicaStatus
@@ -21,6 +23,7 @@ from guildhall.transport.tls import create_tls_context
 POLL_INTERVAL_SECONDS = 0.1
 # In units of Topology.failure_timeout_seconds: for etcd to answer, and for a store to reach the head.
 PROBE_TIMEOUT = 2
+UNLISTED_PROBLEM = "the ledger does not list it; `guildhall deploy apply` adds a new replica"
 
 
 class Readiness(Struct, frozen=True):
@@ -29,6 +32,8 @@ class Readiness(Struct, frozen=True):
     is_member_serving: bool
     # Why status is None, such as another release's protocol or an expired certificate.
     request_error: str = ""
+    # Whether the replica only has to copy steps or files to become ready.
+    is_catching_up: bool = False
 
     @property
     def problem(self) -> str | None:
@@ -40,24 +45,24 @@ class Readiness(Struct, frozen=True):
         return self.status.pause_reason or ("repairing" if is_repairing else None)
 
 
-async def fetch_readiness(topology: Topology, tls: TlsConfig) -> dict[str, Readiness]:
-    """Return the readiness of each replica, by name."""
+async def fetch_readiness(
+    topology: Topology, tls: TlsConfig, tracker: ConfigurationTracker | None = None
+) -> dict[str, Readiness]:
+    """Return the readiness of each replica, by name. tracker is updated if the ledger serves."""
+    tracker = tracker or ConfigurationTracker(topology)
     timeout_seconds = PROBE_TIMEOUT * topology.failure_timeout_seconds
-    head_versions = await _read_head_versions(topology, tls, timeout_seconds)
+    head_versions = await _read_head_versions(tracker, tls, timeout_seconds)
+    configuration = tracker.configuration
     deadline = time.monotonic() + timeout_seconds
-    async with ReplicaClient(topology, tls) as replicas:
+    async with ReplicaClient(replace(topology, replicas=configuration.replicas), tls) as replicas:
         while True:
             results = await replicas.get_status_results()
             states = {
-                name: _create_readiness(name, result, head_versions.get(name))
+                name: _create_readiness(name, result, head_versions, is_voter=name in configuration.voters)
                 for name, result in results.items()
             }
             # Under load, a healthy store can briefly be behind the head or have files to check.
-            is_any_catching_up = any(
-                not result.pause_reason and name in head_versions and states[name].problem
-                for name, result in results.items()
-                if isinstance(result, ReplicaStatus)
-            )
+            is_any_catching_up = any(state.is_catching_up for state in states.values())
             if not is_any_catching_up or time.monotonic() >= deadline:
                 return states
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
@@ -74,13 +79,16 @@ async def wait_for_replicas(
     Returns earlier if those replicas answer, but the ledger needs others that do not.
     """
     deadline = time.monotonic() + timeout_seconds
+    tracker = ConfigurationTracker(config.topology)
     problems = {replica.name: "" for replica in config.topology.replicas if replica.name in names}
     while problems:
         check_running(problems)
-        states = await fetch_readiness(config.topology, config.tls)
+        states = await fetch_readiness(config.topology, config.tls, tracker)
+        if unlisted_names := problems.keys() - states.keys():
+            return dict.fromkeys(sorted(unlisted_names), UNLISTED_PROBLEM)
         problems = {name: problem for name in problems if (problem := states[name].problem)}
         answering_names = {name for name, state in states.items() if state.status}
-        can_recover = len(answering_names) >= get_required_report_count(config.topology)
+        can_recover = has_enough_participants(tracker.configuration, answering_names)
         is_blocked = not can_recover and not any(state.is_member_serving for state in states.values())
         if time.monotonic() >= deadline or (is_blocked and answering_names.issuperset(problems)):
             break
@@ -89,28 +97,40 @@ async def wait_for_replicas(
 
 
 def _create_readiness(
-    name: str, status: ReplicaStatus | BaseException, head_version: int | None
+    name: str, status: ReplicaStatus | BaseException, head_versions: Mapping[str, int], *, is_voter: bool
 ) -> Readiness:
+    is_serving = name in head_versions
     if isinstance(status, BaseException):
-        return Readiness(None, is_member_serving=head_version is not None, request_error=str(status))
-    if not status.pause_reason:
-        if head_version is None:
-            status = replace(status, pause_reason=f"the etcd member of {name} is not serving")
-        elif status.model_version < head_version:
-            status = replace(status, pause_reason=f"{name} has not reached model_version={head_version}")
-    return Readiness(status, is_member_serving=head_version is not None)
+        return Readiness(None, is_serving, request_error=str(status))
+    if status.pause_reason:
+        return Readiness(status, is_serving)
+    if is_voter and not is_serving:
+        return Readiness(
+            replace(status, pause_reason=f"the etcd member of {name} is not serving"), is_serving
+        )
+    head_version = head_versions.get(name, min(head_versions.values(), default=0))
+    if status.model_version < head_version:
+        status = replace(status, pause_reason=f"{name} has not reached model_version={head_version}")
+    readiness = Readiness(status, is_serving)
+    return replace(readiness, is_catching_up=readiness.problem is not None)
 
 
-async def _read_head_versions(topology: Topology, tls: TlsConfig, timeout_seconds: float) -> dict[str, int]:
+async def _read_head_versions(
+    tracker: ConfigurationTracker, tls: TlsConfig, timeout_seconds: float
+) -> dict[str, int]:
     """Return the head's model version from each etcd member that serves a linearizable read."""
     versions: dict[str, int] = {}
+    asked_replicas: set[ReplicaEndpoint] = set()
 
     async def read_version(replica: ReplicaEndpoint) -> None:
         gateway = Gateway(session, get_client_url(replica), timeout_seconds)
         with contextlib.suppress(UnavailableError):
-            result = await gateway.run_transaction((), [Get(keys.HEAD)])
+            result = await gateway.run_transaction((), [Get(keys.HEAD), CONFIGURATION_READ])
+            track_configuration(tracker, result)
             versions[replica.name] = keys.get_head(result).model_version
 
     async with create_session(create_tls_context(tls, is_server=False)) as session:
-        await asyncio.gather(*map(read_version, topology.replicas))
+        while replicas := set(tracker.configuration.replicas) - asked_replicas:
+            asked_replicas |= replicas
+            await asyncio.gather(*map(read_version, replicas))
     return versions

@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from guildhall.config import Topology
+from guildhall.config import Endpoint, Topology
 from guildhall.formats.wire.peer_messages import PeerMessage, Topic
 from guildhall.formats.wire.protocols import PEER_PROTOCOL
 from guildhall.transport.congestion import CongestionDetector
@@ -56,6 +56,10 @@ class PeerNetwork:
         self._connection_tasks: set[asyncio.Task[None]] = set()
         # By topic and sender. Whichever of the message and its receiver is first creates the future.
         self._mailbox: dict[tuple[Topic, str], asyncio.Future[PeerMessage]] = {}
+
+    def update_workers(self, workers: Iterable[Endpoint]) -> None:
+        self._endpoints = {endpoint.name: endpoint for endpoint in workers}
+        self.unreachable_names &= self._endpoints.keys()
 
     def send_message(self, names: Iterable[str], message: PeerMessage) -> None:
         """names may include this worker's own, which receives message without a copy."""

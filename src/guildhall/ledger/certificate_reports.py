@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime, timedelta
 
 import msgspec
@@ -12,6 +12,7 @@ from cryptography.x509.oid import NameOID
 from prometheus_client import Gauge
 
 from guildhall.config import ApiConfig, ServiceConfig
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import GuildhallError
 from guildhall.ledger.etcd.client import EtcdClient
 from guildhall.ledger.keyspace import keys
@@ -40,12 +41,18 @@ class CertificateReport(msgspec.Struct, frozen=True):
     certificates: list[CertificateExpiry]
 
 
-async def run_with_certificate_reports(config: ServiceConfig, service: Coroutine[None, None, None]) -> None:
-    """Run service. The files are read once, as service reads them: a renewal counts after the restart."""
+async def run_with_certificate_reports(
+    config: ServiceConfig, run_service: Callable[[ConfigurationTracker], Awaitable[None]]
+) -> None:
+    """Run the service, which must keep the tracker that it receives current.
+
+    The files are read once, as the service reads them: a renewal counts after the restart.
+    """
+    tracker = ConfigurationTracker(config.topology)
     with raise_first_error():
         async with asyncio.TaskGroup() as tasks:
-            reports = tasks.create_task(_report_periodically(config))
-            await service
+            reports = tasks.create_task(_report_periodically(config, tracker))
+            await run_service(tracker)
             reports.cancel()
 
 
@@ -76,7 +83,7 @@ def _describe_certificate(certificate: x509.Certificate) -> CertificateExpiry:
     )
 
 
-async def _report_periodically(config: ServiceConfig) -> None:
+async def _report_periodically(config: ServiceConfig, tracker: ConfigurationTracker) -> None:
     certificates = _read_certificates(config)
     for certificate in certificates:
         EXPIRY.labels(certificate.kind, certificate.name).set(certificate.expiry_time.timestamp())
@@ -87,23 +94,25 @@ async def _report_periodically(config: ServiceConfig) -> None:
         # The timeout repeats the warnings in a process whose expired certificate etcd refuses.
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(REPORT_INTERVAL_SECONDS):
-                await _publish_report(config, certificates)
+                await _publish_report(config, tracker, certificates)
                 await asyncio.Future()
 
 
-async def _publish_report(config: ServiceConfig, certificates: list[CertificateExpiry]) -> None:
+async def _publish_report(
+    config: ServiceConfig, tracker: ConfigurationTracker, certificates: list[CertificateExpiry]
+) -> None:
     """Retry until the ledger is initialized and available."""
     key = REPORT_PREFIX + config.name
     write = Put(key, msgspec.json.encode(CertificateReport(datetime.now(UTC), certificates)))
-    store = EtcdClient(config.topology, config.tls)
-    try:
-        while True:
+    while True:
+        store = EtcdClient(tracker.topology, config.tls)
+        try:
             with contextlib.suppress(GuildhallError):
                 result = await store.run_transaction([], [Get(keys.HEAD), Get(key)])
                 keys.get_required(result, keys.HEAD)
                 revision = result.values[key].mod_revision if key in result.values else 0
                 await store.run_transaction([RevisionCondition(key, revision)], [write])
                 return
-            await asyncio.sleep(RETRY_SECONDS)
-    finally:
-        await store.close()
+        finally:
+            await store.close()
+        await asyncio.sleep(RETRY_SECONDS)

@@ -3,6 +3,7 @@
 from typing import Self
 
 from guildhall.config import TlsConfig, Topology
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.etcd.client import EtcdClient
 from guildhall.ledger.months.treasury import Treasury
@@ -15,17 +16,27 @@ REGIONAL_RUNNING_READS = 16
 
 
 class LedgerClient:
-    """An async context manager. Connections open on first use and close on exit."""
+    """An async context manager. Connections open on first use and close on exit.
 
-    def __init__(self, topology: Topology, tls: TlsConfig, store_type: type[EtcdClient] = EtcdClient) -> None:
-        self.store = store_type(topology, tls)
-        self.replicas = ReplicaClient(topology, tls)
+    The client contacts the replicas of topology until tracker learns the ledger's configuration.
+    """
+
+    def __init__(
+        self,
+        topology: Topology,
+        tls: TlsConfig,
+        store_type: type[EtcdClient] = EtcdClient,
+        tracker: ConfigurationTracker | None = None,
+    ) -> None:
+        self.tracker = tracker or ConfigurationTracker(topology)
+        self.store = store_type(topology, tls, self.tracker)
+        self.replicas = ReplicaClient(topology, tls, self.tracker)
         step_slack = REGIONAL_STEP_SLACK if topology.spans_regions else 0
         self.max_running_reads = REGIONAL_RUNNING_READS if topology.spans_regions else 1
         self.metadata = MetadataStore(
             self.store, self.replicas.get_control_state, step_slack, self.max_running_reads
         )
-        self.treasury = Treasury(self.store, self.metadata, self.replicas, topology.quorum_size)
+        self.treasury = Treasury(self.store, self.metadata, self.replicas)
 
     async def __aenter__(self) -> Self:
         return self

@@ -9,8 +9,9 @@ from typing import Protocol
 import msgspec
 
 from guildhall.config import Endpoint, OrchestratorConfig
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.formats.wire.protocols import ORCHESTRATOR_PROTOCOL
-from guildhall.formats.wire.step_messages import WorkerMessage
+from guildhall.formats.wire.step_messages import UpdateConfiguration, WorkerMessage
 from guildhall.orchestrator.metrics import CONNECTED_WORKERS
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
@@ -22,6 +23,7 @@ from guildhall.transport.connection import (
     encode_frame,
     open_connection,
 )
+from guildhall.transport.routes import Router
 from guildhall.transport.tls import create_tls_context
 
 RECONNECT_DELAY_SECONDS = 0.1
@@ -38,21 +40,21 @@ class WorkerListener(Protocol):
 
 
 class WorkerConnections:
-    """Keeps pool current, and reports to listener while an epoch is running."""
+    """Keeps pool and router current, and reports to listener while an epoch is running."""
 
-    def __init__(self, config: OrchestratorConfig) -> None:
+    def __init__(self, config: OrchestratorConfig, tracker: ConfigurationTracker) -> None:
+        self._tracker = tracker
+        self.router = Router(tracker.configuration.workers)
         self._timeout_seconds = config.topology.failure_timeout_seconds
         self.pool = WorkerPool(self._timeout_seconds)
         self.listener: WorkerListener | None = None
         self._context = create_tls_context(config.tls, is_server=False)
+        self._congestion_detector = CongestionDetector(self._timeout_seconds)
         self._channel = Channel(
             ORCHESTRATOR_PROTOCOL,
             msgspec.msgpack.Decoder(WorkerMessage),
             self._timeout_seconds,
-            # Training without a minority of congested workers is faster than waiting for them.
-            congestion_detector=CongestionDetector(
-                self._timeout_seconds, min_peer_count=len(config.topology.workers) // 2 + 1
-            ),
+            congestion_detector=self._congestion_detector,
         )
         self._connections: dict[str, Connection] = {}
 
@@ -65,7 +67,36 @@ class WorkerConnections:
     def close_connection(self, name: str, reason: str) -> None:
         self._connections[name].close(reason)
 
-    async def maintain_connection(self, endpoint: Endpoint) -> None:
+    async def follow_workers(self) -> None:
+        """Stay connected to the configuration's workers and pass it on to them, until cancelled."""
+        has_changed = asyncio.Event()
+        self._tracker.add_listener(lambda _: has_changed.set())
+        self._tracker.add_listener(lambda _: self._send_configuration(self._connections))
+        tasks: dict[Endpoint, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while await has_changed.wait():
+                has_changed.clear()
+                workers = self._tracker.configuration.workers
+                for endpoint in [endpoint for endpoint in tasks if endpoint not in workers]:
+                    # The epoch must end as after a failure, before the router forgets the worker.
+                    while endpoint.name in self._connections:
+                        self.close_connection(endpoint.name, "it was removed from the configuration")
+                        await asyncio.sleep(RECONNECT_DELAY_SECONDS / 2)
+                    tasks.pop(endpoint).cancel()
+                self.router.update_workers(workers)
+                # Training without a minority of congested workers is faster than waiting for them.
+                self._congestion_detector.min_peer_count = len(workers) // 2 + 1
+                for endpoint in workers:
+                    tasks[endpoint] = tasks.get(endpoint) or group.create_task(
+                        self._maintain_connection(endpoint)
+                    )
+
+    def _send_configuration(self, names: Iterable[str]) -> None:
+        """It precedes every route and upload that depends on it, so workers never read it from etcd."""
+        if self._tracker.configuration.version:
+            self.send_messages([Send(tuple(names), UpdateConfiguration(self._tracker.configuration))])
+
+    async def _maintain_connection(self, endpoint: Endpoint) -> None:
         """Connect to the worker and reconnect after every failure, until cancelled."""
         logged_reason = None
         while True:
@@ -86,6 +117,7 @@ class WorkerConnections:
         self.pool.add_connection(name, asyncio.get_running_loop().time())
         CONNECTED_WORKERS.inc()
         try:
+            self._send_configuration([name])
             if self.listener:
                 self.listener.handle_connect(name)
             await connection.dispatch_messages(functools.partial(self._handle_message, name))

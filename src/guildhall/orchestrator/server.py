@@ -20,7 +20,6 @@ from guildhall.orchestrator.metrics import EPOCHS, IS_LEADER, STOPPED_MEMBERS, S
 from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.storage import LedgerWriter
 from guildhall.schemas import WarmUp
-from guildhall.transport.routes import Router
 
 HEARTBEATS_PER_TIMEOUT = 5
 LEADER_READS_PER_TIMEOUT = 10
@@ -38,7 +37,7 @@ class Orchestrator:
         draw_generator: random.Random | None = None,
     ) -> None:
         """Only a simulation may pass draw_generator, because members must not predict the draws."""
-        self._topology = config.topology
+        connections = WorkerConnections(config, replicas.tracker)
         self._timeout_seconds = config.topology.failure_timeout_seconds
         self._election = Election(config.name, self._timeout_seconds)
         self._cut_off_detector = CutOffDetector(self._timeout_seconds)
@@ -47,8 +46,8 @@ class Orchestrator:
             leadership=self._leadership,
             metadata=metadata,
             writer=LedgerWriter(config.topology, self._leadership, replicas),
-            connections=WorkerConnections(config),
-            router=Router(config.topology.workers),
+            connections=connections,
+            router=connections.router,
             pacer=Pacer(config),
             draw_generator=draw_generator or random.SystemRandom(),
         )
@@ -58,8 +57,7 @@ class Orchestrator:
     async def run(self) -> None:
         """Serve until cancelled."""
         async with asyncio.TaskGroup() as group:
-            for endpoint in self._topology.workers:
-                group.create_task(self._components.connections.maintain_connection(endpoint))
+            group.create_task(self._components.connections.follow_workers())
             while True:
                 epoch, head = await self._acquire_epoch()
                 logger.info("leading epoch=%d from model_version=%d", epoch, head.model_version)
@@ -135,7 +133,7 @@ class Orchestrator:
             await asyncio.sleep(self._timeout_seconds / HEARTBEATS_PER_TIMEOUT)
 
     def _get_initial_warm_up(self) -> WarmUp | None:
-        return None if self._pool.statuses else WarmUp("workers", 0, len(self._topology.workers))
+        return None if self._pool.statuses else WarmUp("workers", 0, len(self._components.router.workers))
 
     def _get_status(self, now: float) -> LeaderStatus:
         pause_reason = self._runner.get_pause_reason(now) if self._runner else None

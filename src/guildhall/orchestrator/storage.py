@@ -121,16 +121,16 @@ class LedgerWriter:
                 try:
                     return await call()
                 except UnavailableError as error:
-                    answering_count, accepting_count = await self._diagnose_failure(error)
-                    outage.observe_reachability(answering_count >= self._topology.quorum_size, loop.time())
+                    is_answering, is_accepting = await self._diagnose_failure(error)
+                    outage.observe_reachability(is_answering, loop.time())
                     if uploader:
-                        uploader.handle_diagnosis(accepting_count >= self._topology.quorum_size, loop.time())
+                        uploader.handle_diagnosis(is_accepting, loop.time())
                 await asyncio.sleep(STORE_RETRY_DELAY_SECONDS)
         finally:
             self.pause_reason = None
 
-    async def _diagnose_failure(self, error: UnavailableError) -> tuple[int, int]:
-        """Set pause_reason, and return how many replicas answer and how many of those accept steps."""
+    async def _diagnose_failure(self, error: UnavailableError) -> tuple[bool, bool]:
+        """Set pause_reason, and return whether a majority of the replicas answers, and accepts steps."""
         statuses = {name: status for name, status in (await self._replicas.get_statuses()).items() if status}
         reasons = [
             f"{name}: {status.pause_reason}" for name, status in statuses.items() if status.pause_reason
@@ -138,4 +138,6 @@ class LedgerWriter:
         if self.pause_reason is None:
             logger.warning("training waits for the replicas: %s", error)
         self.pause_reason = "; ".join(reasons) or str(error)
-        return len(statuses), len(statuses) - len(reasons)
+        has_majority = self._replicas.tracker.configuration.has_majority
+        accepting_names = [name for name, status in statuses.items() if not status.pause_reason]
+        return has_majority(statuses), has_majority(accepting_names)

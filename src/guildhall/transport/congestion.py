@@ -17,7 +17,7 @@ class CongestionDetector:
 
     def __init__(self, timeout_seconds: float, min_peer_count: int = 1) -> None:
         self._max_extension_seconds = (CONGESTED_TIMEOUT_FACTOR - 1) * timeout_seconds
-        self._min_peer_count = min_peer_count
+        self.min_peer_count = min_peer_count
         # By peer name: when its current silence exceeded timeout_seconds, and when its latest stalls ended.
         self._timeout_times: dict[str, float] = {}
         self._stall_times: defaultdict[str, deque[float]] = defaultdict(lambda: deque(maxlen=MIN_STALL_COUNT))
@@ -38,5 +38,5 @@ class CongestionDetector:
             for each, times in self._stall_times.items()
             if len(times) == MIN_STALL_COUNT and now - times[0] < STALL_WINDOW_SECONDS
         ]
-        is_extended = name in congested_names and len(congested_names) >= self._min_peer_count
+        is_extended = name in congested_names and len(congested_names) >= self.min_peer_count
         return CONGESTED_TIMEOUT_FACTOR if is_extended else 1

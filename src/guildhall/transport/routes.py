@@ -14,6 +14,9 @@ class Router:
     """Rendezvous hashing: all leaders derive the same routes, and a lost worker changes only its own."""
 
     def __init__(self, workers: Iterable[Endpoint]) -> None:
+        self.update_workers(workers)
+
+    def update_workers(self, workers: Iterable[Endpoint]) -> None:
         self.workers = {worker.name: worker for worker in workers}
         self.worker_regions = {name: worker.region for name, worker in self.workers.items()}
         self._rankings: dict[str, list[str]] = {}

@@ -84,6 +84,19 @@ class AgentAdmission:
                 self._sessions.record_refusal(session.peer)
                 yield Reject(session.link, reason)
 
+    def update_workers(self, workers: Iterable[Endpoint]) -> list[Send | Reject]:
+        """Tell the agents at once, since their own workers may be removed next."""
+        previous_endpoints, self._endpoints = (
+            self._endpoints,
+            {endpoint.name: endpoint for endpoint in workers},
+        )
+        if self._endpoints == previous_endpoints:
+            return []
+        return [
+            Send(session.link, Route(self._list_route(session), all_workers=tuple(self._endpoints.values())))
+            for session in self._sessions.by_link.values()
+        ]
+
     def update_routes(self, routes: dict[str, tuple[str, ...]]) -> list[Send | Reject]:
         previous_routes, self._routes = self._routes, routes
         return [

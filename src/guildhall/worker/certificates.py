@@ -43,6 +43,7 @@ class CertificateGuard:
         self, config: WorkerConfig, handle_connection: Callable[[Connection], Awaitable[None]]
     ) -> None:
         self._config = config
+        self.api_urls = config.api_urls
         self._handle_connection = handle_connection
         self._peers: dict[Connection, PeerIdentity] = {}
         self._relay_times: dict[tuple[str, str], float] = {}
@@ -98,11 +99,11 @@ class CertificateGuard:
 
     def _request_certificate(self, request: RenewCertificate) -> CertificateRenewed:
         config = self._config
-        if not config.api_urls:
+        if not self.api_urls:
             raise UnavailableError(
                 f"{config.name} has no api_urls; the operator must run `guildhall certificate renew`"
             )
-        session = FailoverSession(config.api_urls, None, config.tls.ca_file, 0.0, uses_proxy=False)
+        session = FailoverSession(self.api_urls, None, config.tls.ca_file, 0.0, uses_proxy=False)
         with contextlib.closing(session):
             certificate = session.send_request(
                 "POST",

@@ -14,6 +14,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.manifest import Manifest
 from guildhall.accounting.profiles import MAX_RULE_COUNT
 from guildhall.config import WorkerConfig
+from guildhall.config.cluster import ClusterConfiguration
 from guildhall.dataplane.models import ModelStore
 from guildhall.dataplane.peers import PeerNetwork
 from guildhall.dataplane.upload import store_steps
@@ -99,6 +100,7 @@ class WorkerServer:
             max_frame_bytes=0,
         )
         self._raise_agent_limits(max_quota=1)
+        replicas.tracker.add_listener(self._follow_configuration)
 
     async def run(self) -> None:
         config = self._config
@@ -130,6 +132,11 @@ class WorkerServer:
         self._core.backend = backend
         if link := self._core.leader_link:
             cast(Connection, link).close("compiled code differed from eager execution")
+
+    def _follow_configuration(self, configuration: ClusterConfiguration) -> None:
+        self._components.peers.update_workers(configuration.workers)
+        self._certificates.api_urls = configuration.api_urls or self._config.api_urls
+        self._perform_actions(self._admission.update_workers(configuration.workers))
 
     async def _run_ticks(self) -> None:
         while True:
@@ -200,6 +207,9 @@ class WorkerServer:
         self, connection: Connection, message: step_messages.OrchestratorMessage
     ) -> None:
         core = self._core
+        if isinstance(message, step_messages.UpdateConfiguration):
+            self._replicas.tracker.update_configuration(message.configuration)
+            return
         if isinstance(message, step_messages.StartEpoch):
             self._start_epoch(connection, message)
             return
@@ -238,7 +248,9 @@ class WorkerServer:
 
     async def _load_assets(self, control: ControlState) -> None:
         endpoint = self._config.endpoint
-        host_workers = [each for each in self._config.topology.workers if each.host == endpoint.host]
+        host_workers = [
+            each for each in self._replicas.tracker.configuration.workers if each.host == endpoint.host
+        ]
         if endpoint in host_workers[:PRELOADING_WORKERS_PER_HOST]:
             await preload_assets(self._components.scoring.load_asset, control)
         self._core.finish_loading()

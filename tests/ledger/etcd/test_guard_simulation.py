@@ -2,7 +2,8 @@ from collections import Counter
 
 import pytest
 
-from guildhall.ledger.etcd import guard, recovery
+from guildhall.config.cluster import get_majority_size
+from guildhall.ledger.etcd import recovery
 from guildhall.ledger.etcd.membership import AddMember, RemoveMember
 from tests.support import etcd_simulation
 from tests.support.etcd_simulation import FAULTS, GuardSimulation, IsolatingSimulation
@@ -28,17 +29,16 @@ def test_random_faults_lose_no_entry_and_end_in_recovery(replica_count):
 
 
 def test_simulation_detects_recovery_from_a_bare_majority(monkeypatch):
-    for module in (recovery, guard):
-        monkeypatch.setattr(module, "get_required_report_count", lambda topology: topology.quorum_size)
+    monkeypatch.setattr(recovery, "get_required_report_count", get_majority_size)
     with pytest.raises(AssertionError, match=r"an entry was lost|a member was started twice"):
         run_seeds(range(500), replica_count=3)
 
 
 def test_simulation_detects_concurrent_removals(monkeypatch):
-    def plan_without_claim(name, _, membership):
+    def plan_without_claim(name, membership):
         return RemoveMember(membership.member_ids[name]) if name in membership.member_ids else AddMember(name)
 
-    monkeypatch.setattr(etcd_simulation, "plan_replacement_step", plan_without_claim)
+    monkeypatch.setattr(etcd_simulation, "plan_membership_step", plan_without_claim)
     with pytest.raises(AssertionError, match="a minority of the replicas committed"):
         run_seeds(range(500), replica_count=5)
 

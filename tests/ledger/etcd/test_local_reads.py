@@ -5,11 +5,13 @@ from unittest.mock import patch
 
 import pytest
 
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.client import EtcdClient
 from guildhall.ledger.etcd.gateway import Gateway, get_client_url
 from guildhall.ledger.etcd.local_reads import LocalReadClient
 from guildhall.ledger.etcd.membership import CLAIM_KEY
+from guildhall.ledger.keyspace.configuration import refresh_configuration
 from guildhall.ledger.keyspace.transactions import Get, Put
 from tests.support.etcd import COUNTER_KEY, retry_until_available, with_etcd_cluster
 
@@ -72,8 +74,10 @@ async def test_replaced_member_that_still_answers_does_not_count_as_its_successo
             await read_without_log()
 
     async with contextlib.AsyncExitStack() as stack:
-        client = LocalReadClient(cluster.topology, cluster.tls)
+        tracker = ConfigurationTracker(cluster.topology)
+        client = LocalReadClient(cluster.topology, cluster.tls, tracker)
         stack.push_async_callback(client.close)
+        await retry_until_available(lambda: refresh_configuration(client, tracker))
         await retry_until_available(read_without_log)
         cluster.kill_replicas(2)
         await cluster.start_and_wait(2)
@@ -96,7 +100,7 @@ async def test_read_avoids_the_log_and_uses_the_member_that_is_furthest_ahead(cl
     outdated_answers = []
 
     async def read_lagging_member(gateway, conditions, success, failure):
-        if list(success) != [Get(COUNTER_KEY), Get(CLAIM_KEY)]:
+        if list(success[:2]) != [Get(COUNTER_KEY), Get(CLAIM_KEY)]:
             return await read_locally(gateway, conditions, success, failure)
         outdated_answers.append(await read_locally(gateway, conditions, success, failure))
         return copy.deepcopy(outdated_answers[0])
@@ -106,6 +110,7 @@ async def test_read_avoids_the_log_and_uses_the_member_that_is_furthest_ahead(cl
         stack.push_async_callback(client.close)
         # No hedge starts, however slow the machine is.
         client._min_delay_seconds = 3600
+        await client.run_transaction([], [Get(COUNTER_KEY)])
         for expected_count in range(3):
             await cluster.wait_until_serving(*cluster.indexes)
             with (

@@ -9,7 +9,7 @@ from guildhall.config import LedgerConfig, load_config
 from guildhall.errors import ConflictError
 from guildhall.ledger.etcd.binary import check_version, find_etcd_binary
 from guildhall.ledger.etcd.gateway import Gateway
-from guildhall.ledger.etcd.guard import Register
+from guildhall.ledger.etcd.guard import Guard, Register
 from guildhall.ledger.etcd.member import MemberRunner
 from tests.support.etcd import with_etcd_cluster
 from tests.support.waiting import wait_until_async
@@ -34,7 +34,7 @@ async def test_older_etcd_registers_no_member_until_it_is_upgraded(cluster):
 
     with ThreadPoolExecutor(1) as executor, patch.object(Gateway, "read_cluster_series", AsyncMock()) as read:
         read.return_value = (3, 5)
-        runner = MemberRunner(config, replica, binary, executor)
+        runner = MemberRunner(config, Guard(config.topology, replica.name, "second", 1), binary, executor)
         binary.write_text("#!/bin/sh\necho 'etcd Version: 3.4.23'")
         with pytest.raises(ConflictError, match=rf"install etcd 3\.5 instead of {binary}"):
             await runner.register_member(task)

@@ -5,7 +5,7 @@ from guildhall.ledger.etcd.generations import LogPosition, get_first_term
 from guildhall.ledger.etcd.guard import Guard, Inspect, RunMember, Wait
 from guildhall.ledger.etcd.messages import GetStatus, JoinRound, Report, RoundId, StartGeneration
 from guildhall.ledger.etcd.recovery import RecoveryBlockedError, RecoveryRound, choose_seed
-from tests.support.etcd_simulation import create_topology
+from tests.support.etcd_simulation import create_configuration, create_topology
 
 TOPOLOGY = create_topology(3)
 ROUND_ID = RoundId(2, "round")
@@ -55,7 +55,7 @@ TORN = replace(SHORT, is_torn=True)
     ],
 )
 def test_seed_has_the_latest_usable_log(replica_count, reports, expected_name):
-    seed_name, _ = choose_seed(create_topology(replica_count), dict(zip("abcde", reports, strict=False)))
+    seed_name, _ = choose_seed(create_configuration(replica_count), dict(zip("abcde", reports, strict=False)))
     assert seed_name == expected_name
 
 
@@ -81,7 +81,7 @@ def test_seed_has_the_latest_usable_log(replica_count, reports, expected_name):
 )
 def test_unsafe_recovery_names_the_needed_replicas(replica_count, reports, expected_message):
     with pytest.raises(RecoveryBlockedError, match=expected_message):
-        choose_seed(create_topology(replica_count), dict(zip("abcde", reports, strict=False)))
+        choose_seed(create_configuration(replica_count), dict(zip("abcde", reports, strict=False)))
 
 
 def exchange_messages(recovery_round, guards):
@@ -93,7 +93,7 @@ def exchange_messages(recovery_round, guards):
 def collect_reports(reports):
     guards = {name: Guard(TOPOLOGY, name, "first", promised_generation=1) for name in "abc"}
     nonces = {name: guard.handle_request(GetStatus()).nonce for name, guard in guards.items()}
-    recovery_round = RecoveryRound(TOPOLOGY, ROUND_ID, nonces)
+    recovery_round = RecoveryRound(create_configuration(3), ROUND_ID, nonces)
     exchange_messages(recovery_round, guards)
     for guard, report in zip(guards.values(), reports, strict=True):
         assert guard.task == Inspect(ROUND_ID)

@@ -14,10 +14,11 @@ from guildhall.ledger.etcd.recovery import RecoveryBlockedError, choose_seed
 from guildhall.ledger.etcd.rollback import RollbackDetector
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get
-from tests.ledger.etcd.test_recovery import BOOTSTRAP, LOST, SHORT, TOPOLOGY, create_report
+from tests.ledger.etcd.test_recovery import BOOTSTRAP, LOST, SHORT, create_report
 from tests.support.commands import run_guildhall
 from tests.support.coroutines import run_async
 from tests.support.etcd import copy_directory, retry_until_available, with_etcd_cluster
+from tests.support.etcd_simulation import create_configuration
 from tests.support.waiting import wait_until_async
 
 ORIGIN = GenerationOrigin(SHORT.position, round_digest=1)
@@ -58,9 +59,8 @@ async def read_rollback_reason(cluster):
 
 def test_recovery_needs_a_log_with_every_reported_commit_of_its_ledger():
     def choose_seed_name(position):
-        return choose_seed(TOPOLOGY, {"a": replace(LOST, commit_position=position), "b": SHORT, "c": SHORT})[
-            0
-        ]
+        reports = {"a": replace(LOST, commit_position=position), "b": SHORT, "c": SHORT}
+        return choose_seed(create_configuration(3), reports)[0]
 
     for position in (None, create_position(1, 5), create_position(9, 99, ledger_id=8)):
         assert choose_seed_name(position) == "b"
@@ -190,7 +190,7 @@ def test_log_of_an_earlier_release_counts_as_damaged_unless_it_precedes_the_comm
     def choose_seed_name(position, generation=2, other=SHORT):
         earlier_report = replace(create_report(9, generation=2), is_from_earlier_release=True)
         report = replace(create_report(5, generation), commit_position=position)
-        return choose_seed(TOPOLOGY, {"a": report, "b": earlier_report, "c": other})[0]
+        return choose_seed(create_configuration(3), {"a": report, "b": earlier_report, "c": other})[0]
 
     assert choose_seed_name(None) == choose_seed_name(create_position(1, 5, ledger_id=8)) == "b"
     assert choose_seed_name(create_position(1, 5)) == choose_seed_name(create_position(2, 5)) == "a"
@@ -206,4 +206,4 @@ def test_contradictory_commits_of_an_abandoned_ledger_do_not_block_its_restore()
         reports = {
             name: replace(report, commit_position=each) for name, each in zip("abc", positions, strict=True)
         }
-        assert choose_seed(TOPOLOGY, reports)[0] == "a"
+        assert choose_seed(create_configuration(3), reports)[0] == "a"

@@ -95,7 +95,7 @@ def test_backup_with_a_fact_that_the_ledger_lacks_is_refused_unchanged(tmp_path,
     chain = Chain()
 
     async def run_original(replicas):
-        treasury = Treasury(replicas.store, replicas.metadata, replicas.client, 2)
+        treasury = Treasury(replicas.store, replicas.metadata, replicas.client)
         await replicas.commit_steps(5)
         for each in list(FACTS)[: list(FACTS).index(name)]:
             await FACTS[each](replicas.metadata, treasury)

@@ -96,7 +96,7 @@ def test_storage_limit_pauses_until_a_retention_policy_frees_space(tmp_path):
 def test_retention_keeps_entries_and_what_recovery_needs(tmp_path):
     async def run_scenario(replicas):
         await replicas.commit_steps(7)
-        await Treasury(replicas.store, replicas.metadata, replicas.client, 2).end_month("2999-01")
+        await Treasury(replicas.store, replicas.metadata, replicas.client).end_month("2999-01")
         await replicas.metadata.append_change(RetentionChanged(RetentionPolicy(keep_latest=2, keep_every=10)))
         await replicas.commit_steps(20)
         await wait_for_stored_versions(tmp_path, [0, 7, 10, 20, 24, 25, 26, 27])

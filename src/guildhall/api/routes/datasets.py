@@ -24,6 +24,7 @@ from guildhall.data.held_out import remove_held_out_samples
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from guildhall.ledger.control.admission import ChangeAdmission, normalize_change
+from guildhall.ledger.keyspace.configuration import refresh_configuration
 
 group = OperationGroup("datasets")
 
@@ -235,6 +236,9 @@ async def _store_asset(context: RequestContext, data: bytes) -> None:
         await context.ledger.metadata.record_budget.charge_asset(
             context.caller.member_id, len(data), compute_sha256(data)
         )
+    # A change of the voters waits only for the assets that the ledger names, so the write is repeated then.
+    is_unchanged = await refresh_configuration(context.ledger.store, context.services.tracker)
+    context.guard.conditions += (is_unchanged,)
     await context.ledger.replicas.put_asset(data)
 
 

@@ -14,6 +14,7 @@ from guildhall.accounting.records import Head, ScoringSubset, StepRecord, Supple
 from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.accounting.standings import LabelControls
 from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
+from guildhall.config.cluster import ClusterConfiguration
 
 
 class StepKey(Struct, frozen=True, array_like=True):
@@ -63,6 +64,12 @@ class StartEpoch(Message, frozen=True):
 
     epoch: int
     control: ControlState
+
+
+class UpdateConfiguration(Message, frozen=True):
+    """Sent by a standby too, and outside an epoch."""
+
+    configuration: ClusterConfiguration
 
 
 class UpdateControl(Message, frozen=True):
@@ -268,5 +275,13 @@ class StoreResult(Message, frozen=True):
 
 
 TrainingMessage = AssignMembers | StartStep | CloseStep
-OrchestratorMessage = StartEpoch | UpdateControl | UpdateRoutes | StartTraining | TrainingMessage | StoreSteps
+OrchestratorMessage = (
+    UpdateConfiguration
+    | StartEpoch
+    | UpdateControl
+    | UpdateRoutes
+    | StartTraining
+    | TrainingMessage
+    | StoreSteps
+)
 WorkerMessage = WorkerStatus | ShardProgress | ShardUpdate | ShardScores | EpochFailed | StoreResult

@@ -15,6 +15,7 @@ from guildhall.ledger.keyspace import keys
 from guildhall.system.durable_files import create_directory, write_file_atomically
 
 BOOTSTRAP_FILE_NAME = "bootstrap"
+CONFIGURATION_FILE_NAME = "configuration"
 # Holds the digest of the bootstrap from which the ledger was started.
 DIGEST_KEY = "~guard/bootstrap"
 
@@ -65,6 +66,7 @@ def write_bootstrap(data_directory: Path, key_values: dict[str, bytes]) -> None:
     if any(path.is_dir() for path in directory.iterdir()):
         raise ConflictError(f"data_directory={data_directory} already holds an etcd member")
     write_promise(data_directory, 0)
+    (directory / CONFIGURATION_FILE_NAME).unlink(missing_ok=True)
     _store_bootstrap(directory / BOOTSTRAP_FILE_NAME, Bootstrap(key_values))
 
 

@@ -9,7 +9,8 @@ from dataclasses import dataclass
 
 import aiohttp
 
-from guildhall.config import TlsConfig, Topology
+from guildhall.config import ReplicaEndpoint, TlsConfig, Topology
+from guildhall.config.cluster import ClusterConfiguration, ConfigurationTracker
 from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
 from guildhall.ledger.etcd.failover import LeaderFailover
 from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
@@ -33,6 +34,7 @@ _Transaction = tuple[Sequence[Condition], Sequence[Operation], Sequence[Operatio
 
 @dataclass
 class _Member:
+    replica: ReplicaEndpoint
     gateway: Gateway
     latency_seconds: float = 0.0
     is_leader: bool = False
@@ -50,10 +52,14 @@ class EtcdClient:
 
     etcd drops a proposal that was forwarded to a failed leader and reports that only seconds later, so
     hedging continues during an election. Earlier attempts stay open, so that a slow cluster still answers.
+    The members are those of tracker's voters.
     """
 
-    def __init__(self, topology: Topology, tls: TlsConfig) -> None:
+    def __init__(
+        self, topology: Topology, tls: TlsConfig, tracker: ConfigurationTracker | None = None
+    ) -> None:
         self._topology = topology
+        self._tracker = tracker or ConfigurationTracker(topology)
         self._context = create_tls_context(tls, is_server=False)
         self._timeout_seconds = DEADLINE_FACTOR * topology.failure_timeout_seconds
         self._session: aiohttp.ClientSession | None = None
@@ -67,6 +73,7 @@ class EtcdClient:
         self._failover: LeaderFailover | None = None
         # The futures of the running transactions. Each is resolved when a failover has found a new leader.
         self._leader_waiters: set[asyncio.Future[None]] = set()
+        self._tracker.add_listener(self._follow_voters)
 
     async def run_transaction(
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation] = ()
@@ -99,14 +106,22 @@ class EtcdClient:
         if self._session:
             await self._session.close()
 
+    def _follow_voters(self, _: ClusterConfiguration | None = None) -> None:
+        topology = self._tracker.topology
+        self._rollbacks.quorum_size = topology.quorum_size
+        if self._session:
+            members = {member.replica: member for member in self._members}
+            self._members = [
+                members.get(replica)
+                or _Member(replica, Gateway(self._session, get_client_url(replica), self._timeout_seconds))
+                for replica in topology.replicas
+            ]
+
     def _rank_members(self) -> list[_Member]:
         if self._session is None:
             # A session needs a running event loop, which the constructor's caller may not have.
             self._session = create_session(self._context)
-            self._members = [
-                _Member(Gateway(self._session, get_client_url(replica), self._timeout_seconds))
-                for replica in self._topology.replicas
-            ]
+            self._follow_voters()
         members = sorted(
             self._members,
             key=lambda member: (member.is_suspected, not member.is_leader, member.latency_seconds),
@@ -138,13 +153,14 @@ class EtcdClient:
         """At most one runs per stall, so clients cannot keep interrupting an election on slow disks."""
         if self._failover is None and self._session:
             self._failover = LeaderFailover(
-                self._session, self._topology, self._recent_latency_seconds, self._tasks.start_task
+                self._session, self._tracker.topology, self._recent_latency_seconds, self._tasks.start_task
             )
             self._tasks.start_task(self._run_failover(self._failover))
 
     async def _run_failover(self, failover: LeaderFailover) -> None:
         replica = await failover.replace_leader()
-        if replica is None or (leader := self._members[self._topology.replicas.index(replica)]).is_leader:
+        leader = next((member for member in self._members if member.replica == replica), None)
+        if leader is None or leader.is_leader:
             return
         for member in self._members:
             member.is_leader = member is leader

@@ -3,6 +3,8 @@
 Every completed transaction was applied by the member that answered it, and a restarted member serves clients
 only after it has applied a new entry. So the highest revision among the local states of all members includes
 every transaction that completed earlier. A majority would not suffice. See journal/ledger-reads.md.
+
+The same holds for the version that begins a change of the voters, so no new voter can be overlooked.
 """
 
 import asyncio
@@ -13,9 +15,11 @@ from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
 
 from guildhall.config import TlsConfig, Topology
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.client import FAILOVER_DELAY_SECONDS, LATENCY_SMOOTHING, EtcdClient
 from guildhall.ledger.etcd.membership import CLAIM_KEY
+from guildhall.ledger.keyspace.configuration import CONFIGURATION_READ, VERSION_KEY, track_configuration
 from guildhall.ledger.keyspace.transactions import Condition, Get, Operation, TransactionResult
 from guildhall.transport.hedging import HedgedRequest
 
@@ -29,8 +33,10 @@ _HedgedRead = HedgedRequest[_ReadFunction, TransactionResult]
 class LocalReadClient(EtcdClient):
     """Not for orchestrators: a standby would see a heartbeat as overdue that only waits for the disks."""
 
-    def __init__(self, topology: Topology, tls: TlsConfig) -> None:
-        super().__init__(topology, tls)
+    def __init__(
+        self, topology: Topology, tls: TlsConfig, tracker: ConfigurationTracker | None = None
+    ) -> None:
+        super().__init__(topology, tls, tracker)
         self._min_delay_seconds = FAILOVER_DELAY_SECONDS + topology.round_trip_seconds
         self._read_latency_seconds = topology.round_trip_seconds
         # Whether the log has answered the last hedged read, as it does while a member is unreachable.
@@ -85,16 +91,26 @@ class LocalReadClient(EtcdClient):
         """Read the values from the leader, which is rarely behind, and only the revision from the others."""
         self._local_start_time = time.monotonic()
         earlier_header = self._rollbacks.latest_header
+        configuration = self._tracker.configuration
+        if configuration.joint_voters:
+            raise UnavailableError("the voters are changing")
         gateways = [member.gateway for member in self._rank_members()]
-        claim_read = Get(CLAIM_KEY)
+        checks = [Get(CLAIM_KEY), Get(VERSION_KEY)]
         answers = await asyncio.gather(
-            gateways[0].read_locally(conditions, [*success, claim_read], [*failure, claim_read]),
-            *(gateway.read_locally([], [claim_read], []) for gateway in gateways[1:]),
+            gateways[0].read_locally(conditions, [*success, *checks], [*failure, *checks]),
+            *(gateway.read_locally([], checks, []) for gateway in gateways[1:]),
         )
         headers = [header for header, _ in answers]
         results = [result for _, result in answers]
         if len({header.cluster_id for header in headers}) > 1:
             raise UnavailableError("the etcd members belong to different generations")
+        stored_versions = [result.values.pop(VERSION_KEY, None) for result in results]
+        if any(int(stored.value if stored else 0) != configuration.version for stored in stored_versions):
+            _, result = await gateways[0].read_locally([], [CONFIGURATION_READ], [])
+            track_configuration(self._tracker, result)
+            if self._tracker.configuration is not configuration:
+                return await self._read_all_members(conditions, success, failure)
+            raise UnavailableError(f"a member has another configuration than version={configuration.version}")
         # A member that was replaced at another address can still answer, and would hide its successor.
         claim, *other_claims = {result.values.pop(CLAIM_KEY, None) for result in results}
         if other_claims or (claim and int(claim.value) in {header.member_id for header in headers}):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import ssl
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
@@ -10,9 +11,11 @@ from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
+import aiohttp
 import msgspec
 
 from guildhall.config import LedgerConfig, ReplicaEndpoint
+from guildhall.config.cluster import ADOPTED_VERSION
 from guildhall.errors import ConflictError, IntegrityError, UnavailableError
 from guildhall.ledger.etcd.binary import check_cluster_series
 from guildhall.ledger.etcd.bootstrap import DIGEST_KEY
@@ -24,8 +27,8 @@ from guildhall.ledger.etcd.commit_position import (
 )
 from guildhall.ledger.etcd.gateway import FIRST_KEY, Gateway, create_session, format_address, get_client_url
 from guildhall.ledger.etcd.generations import split_cluster_id
-from guildhall.ledger.etcd.guard import MAX_BACKOFF_FACTOR, Inspect, Register, RunMember
-from guildhall.ledger.etcd.membership import MemberReplacement
+from guildhall.ledger.etcd.guard import MAX_BACKOFF_FACTOR, Guard, Inspect, Register, RunMember
+from guildhall.ledger.etcd.membership import MembershipEditor
 from guildhall.ledger.etcd.messages import Report
 from guildhall.ledger.etcd.process import SNAPSHOT_ENTRY_COUNT, create_member_options, run_etcd
 from guildhall.ledger.etcd.quota import deactivate_space_alarms
@@ -34,6 +37,11 @@ from guildhall.ledger.etcd.rollback import report_rollback
 from guildhall.ledger.etcd.storage import MemberStorage
 from guildhall.ledger.etcd.verification import isolate_log, verify_database
 from guildhall.ledger.etcd.wal_end import WalEndRecorder
+from guildhall.ledger.keyspace.configuration import (
+    CONFIGURATION_READ,
+    decode_configuration,
+    write_configuration,
+)
 from guildhall.ledger.keyspace.transactions import Get
 from guildhall.transport.tls import create_tls_context
 
@@ -48,6 +56,8 @@ STALLED_START_SECONDS = 0.3
 WAL_END_INTERVAL_SECONDS = 0.5
 MAINTENANCE_INTERVAL_SECONDS = 10
 MAINTENANCE_TIMEOUT_SECONDS = 60
+# How often a member looks for surplus members during a change of the voters.
+CHANGE_INTERVAL_SECONDS = 0.2
 
 logger = logging.getLogger(__name__)
 
@@ -55,12 +65,13 @@ logger = logging.getLogger(__name__)
 class MemberRunner:
     """disk_executor has one thread, so disk work that outlives a cancelled task precedes the next task's."""
 
-    def __init__(
-        self, config: LedgerConfig, replica: ReplicaEndpoint, binary: Path, disk_executor: Executor
-    ) -> None:
+    def __init__(self, config: LedgerConfig, guard: Guard, binary: Path, disk_executor: Executor) -> None:
         self.is_ledger_confirmed = asyncio.Event()
         self._config = config
-        self._replica = replica
+        self._guard = guard
+        self._replica = guard.replica
+        # The ledger to which the data directory belongs, once that is known.
+        self._ledger_id = guard.own_configuration.ledger_id
         self._binary = binary
         self._disk_executor = disk_executor
         self._storage = MemberStorage(config.data_directory)
@@ -68,8 +79,17 @@ class MemberRunner:
         self._stalled_task: RunMember | None = None
         self._commit_position = read_commit_position(config.data_directory)
 
+    async def store_configuration(self) -> None:
+        """Store the guard's configuration, unless the disk may belong to another ledger. Raises OSError."""
+        configuration = self._guard.own_configuration
+        if not self._guard.is_configuration_stored and configuration.ledger_id == self._ledger_id:
+            await self._run_on_disk(self._storage.write_configuration, configuration)
+            self._guard.handle_stored_configuration(configuration)
+
     async def inspect_storage(self, task: Inspect) -> Report:
-        return msgspec.structs.replace(await self._inspect_log(task), commit_position=self._commit_position)
+        report = await self._inspect_log(task)
+        is_new = report.position is None and await self._run_on_disk(self._storage.is_new)
+        return msgspec.structs.replace(report, commit_position=self._commit_position, is_new=is_new)
 
     async def _inspect_log(self, task: Inspect) -> Report:
         log = await self._run_on_disk(self._storage.read_log)
@@ -84,8 +104,8 @@ class MemberRunner:
             return msgspec.structs.replace(_create_report(log), storage_error=str(error))
         return _create_report(log)
 
-    async def register_member(self, task: Register) -> int:
-        """Return the new member ID. A replica that cannot write fails before it changes the membership."""
+    async def register_member(self, task: Register) -> int | None:
+        """Return a voter's new member ID. A replica that cannot write fails before it changes the members."""
         ledger_id, generation = split_cluster_id(task.cluster_id)
         log = await self._run_on_disk(self._storage.read_log)
         async with create_session(create_tls_context(self._config.tls, is_server=False)) as session:
@@ -96,21 +116,43 @@ class MemberRunner:
                 if stored and int(stored.value) == log.bootstrap_digest:
                     log = await self._assign_ledger_id(ledger_id)
             await self._check_commit_position(task, gateway)
-            self._confirm_ledger(log, ledger_id)
+            self._check_ledger(log, ledger_id)
+            editor = self._create_editor(
+                session, get_client_url(task.peer), task.cluster_id, task.timeout_seconds
+            )
+            configuration = (await editor.read_membership()).configuration
+            self._guard.handle_configuration(configuration)
+            await self.store_configuration()
+            if not configuration.has_replica(self._replica):
+                raise ConflictError(
+                    f"configuration version={configuration.version} has no {self._replica.name} at "
+                    f"{self._replica.host}:{self._replica.port}: add it with `guildhall deploy apply`, or "
+                    "stop it if it was removed"
+                )
+            self.is_ledger_confirmed.set()
             await self._run_on_disk(self._storage.prepare_generation, generation)
             await _check_peer_port(task.peer, task.timeout_seconds)
             await asyncio.to_thread(check_cluster_series, self._binary, await gateway.read_cluster_series())
+            if log is None and self._replica.name not in configuration.all_voters:
+                await self._run_on_disk(self._storage.mark_as_new)
+            if self._replica.name not in configuration.voters:
+                return None
             # A replaced machine that returns with its old address and data must not evict its replacement.
-            allow_address_change = task.is_address_known or log is None
-            replacement = MemberReplacement(gateway, self._config.topology, self._replica, task.cluster_id)
-            return await replacement.register_member(allow_address_change=allow_address_change)
+            allow_address_change = (
+                task.is_address_known or log is None or configuration.version > ADOPTED_VERSION
+            )
+            return await editor.register_member(
+                configuration.version, allow_address_change=allow_address_change
+            )
 
     async def run_member(
         self, task: RunMember, handle_probe: Callable[[bool], None], handle_stalled_start: Callable[[], None]
     ) -> None:
         """Run etcd until it exits or is found corrupt. handle_probe is told whether each probe committed."""
         log = await self._run_on_disk(self._storage.read_log)
-        self._confirm_ledger(log, split_cluster_id(task.cluster_id)[0])
+        self._check_ledger(log, split_cluster_id(task.cluster_id)[0])
+        self.is_ledger_confirmed.set()
+        await self.store_configuration()
         directory = await self._run_on_disk(self._create_directory, task, log)
         context = create_tls_context(self._config.tls, is_server=False)
         # The certificate names the advertised host, but the local member is dialed at listen_host.
@@ -121,12 +163,13 @@ class MemberRunner:
             self._record_wal_end(directory),
             run_etcd(self._binary, directory, options) as process,
             create_session(context) as session,
-            contextlib.aclosing(self._probe_member(context, url)) as probes,
+            contextlib.aclosing(self._probe_member(context, url, task.cluster_id)) as probes,
             asyncio.TaskGroup() as tasks,
         ):
             has_committed = asyncio.Event()
             gateway = Gateway(session, url, MAINTENANCE_TIMEOUT_SECONDS)
             tasks.create_task(self._maintain_member(gateway, directory, has_committed))
+            tasks.create_task(self._follow_voters(session, url, task.cluster_id, has_committed))
             if task.origin:
                 tasks.create_task(self._record_commit_position(gateway, task.origin, has_committed))
             tasks.create_task(
@@ -137,6 +180,15 @@ class MemberRunner:
                 if is_committed:
                     has_committed.set()
                 await process.monitor_exit(PROBE_INTERVAL_SECONDS if is_committed else PROBE_RETRY_SECONDS)
+
+    def _create_editor(
+        self, session: aiohttp.ClientSession, url: str, cluster_id: int, timeout_seconds: float
+    ) -> MembershipEditor:
+        def create_gateway(replica: ReplicaEndpoint) -> Gateway:
+            return Gateway(session, get_client_url(replica), timeout_seconds)
+
+        gateway = Gateway(session, url, timeout_seconds)
+        return MembershipEditor(gateway, create_gateway, self._config.topology, self._replica, cluster_id)
 
     async def _assign_ledger_id(self, ledger_id: int) -> RaftLog | None:
         await self._run_on_disk(self._storage.assign_ledger_id, ledger_id)
@@ -154,14 +206,14 @@ class MemberRunner:
             evidence = f"it recovered without index={position.index} of {self._replica.name}"
             raise ConflictError(await report_rollback(gateway, evidence))
 
-    def _confirm_ledger(self, log: RaftLog | None, ledger_id: int) -> None:
+    def _check_ledger(self, log: RaftLog | None, ledger_id: int) -> None:
         """Raise ConflictError if log is of another ledger, since a new member would replace that log."""
         if log and log.position.ledger_id != ledger_id:
             raise ConflictError(
                 f"data_directory={self._config.data_directory} belongs to another ledger than the other "
                 "replicas, or is from before a restore: correct the path, or run `guildhall ledger replace`"
             )
-        self.is_ledger_confirmed.set()
+        self._ledger_id = ledger_id
 
     @contextlib.asynccontextmanager
     async def _record_wal_end(self, directory: Path) -> AsyncIterator[None]:
@@ -242,7 +294,7 @@ class MemberRunner:
         await has_committed.wait()
         self._stalled_task = None
 
-    async def _probe_member(self, context: ssl.SSLContext, url: str) -> AsyncGenerator[bool]:
+    async def _probe_member(self, context: ssl.SSLContext, url: str, cluster_id: int) -> AsyncGenerator[bool]:
         backoff_factor, timeout_seconds = 1, self._config.topology.failure_timeout_seconds
         while True:
             async with create_session(context) as session:
@@ -250,7 +302,7 @@ class MemberRunner:
                 for _ in range(PROBES_PER_CONNECTION):
                     try:
                         async with asyncio.timeout(backoff_factor * timeout_seconds):
-                            await gateway.run_transaction((), ())
+                            await self._read_configuration(gateway, cluster_id)
                     except TimeoutError:
                         backoff_factor = 1 + backoff_factor % MAX_BACKOFF_FACTOR
                         yield False
@@ -259,6 +311,32 @@ class MemberRunner:
                     else:
                         backoff_factor = 1
                         yield True
+
+    async def _read_configuration(self, gateway: Gateway, cluster_id: int) -> None:
+        """Pass the configuration to the guard. A ledger without one adopts that of its first members."""
+        configuration = decode_configuration(await gateway.run_transaction((), [CONFIGURATION_READ]))
+        if configuration is None:
+            configuration = msgspec.structs.replace(
+                self._guard.own_configuration,
+                version=ADOPTED_VERSION,
+                ledger_id=split_cluster_id(cluster_id)[0],
+            )
+            configuration = decode_configuration(await write_configuration(gateway, configuration))
+        assert configuration
+        self._guard.handle_configuration(configuration)
+
+    async def _follow_voters(
+        self, session: aiohttp.ClientSession, url: str, cluster_id: int, has_committed: asyncio.Event
+    ) -> None:
+        """Outside a change, a surplus member can only result from a delayed request."""
+        await has_committed.wait()
+        editor = self._create_editor(session, url, cluster_id, self._config.topology.failure_timeout_seconds)
+        interval_count = round(MAINTENANCE_INTERVAL_SECONDS / CHANGE_INTERVAL_SECONDS)
+        for index in itertools.count(1):
+            if self._guard.own_configuration.joint_voters or index % interval_count == 0:
+                with contextlib.suppress(UnavailableError):
+                    await editor.remove_surplus_members()
+            await asyncio.sleep(CHANGE_INTERVAL_SECONDS)
 
     async def _maintain_member(self, gateway: Gateway, directory: Path, has_committed: asyncio.Event) -> None:
         await has_committed.wait()

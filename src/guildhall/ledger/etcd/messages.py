@@ -5,6 +5,7 @@ from enum import Enum
 from msgspec import Struct
 
 from guildhall.config import ReplicaEndpoint
+from guildhall.config.cluster import ClusterConfiguration
 from guildhall.ledger.etcd.commit_position import CommitPosition, GenerationOrigin
 from guildhall.ledger.etcd.generations import LogPosition
 
@@ -37,6 +38,8 @@ class Report(Struct, frozen=True):
     bootstrap_digest: int | None = None
     # The latest commit that the replica has observed, even if its log is lost.
     commit_position: CommitPosition | None = None
+    # Whether position is None because the replica was added to the ledger and has not voted yet.
+    is_new: bool = False
 
 
 class Phase(Enum):
@@ -58,7 +61,9 @@ class Status(Struct, frozen=True, kw_only=True):
     round_id: RoundId | None
     report: Report | None
     is_coordinating: bool
-    replicas: tuple[ReplicaEndpoint, ...]
+    # The latest one of this replica's own ledger, and the version that its disk holds.
+    configuration: ClusterConfiguration
+    stored_version: int = 0
     # That of cluster_id.
     origin: GenerationOrigin | None = None
 
@@ -88,13 +93,18 @@ class ConfirmRound(Struct, frozen=True, tag=True):
 
 
 class StartGeneration(Struct, frozen=True, tag=True):
-    """Start a member of cluster_id: seed_name with its log, every other replica with an empty one."""
+    """Start the members of cluster_id: seed_name with its log, and the other replicas with an empty one."""
 
     round_id: RoundId
     cluster_id: int
     seed_name: str
-    replicas: tuple[ReplicaEndpoint, ...]
+    configuration: ClusterConfiguration
     seed_position: LogPosition
+
+    @property
+    def replicas(self) -> tuple[ReplicaEndpoint, ...]:
+        """A seed that is only a joint voter is one further member, which the others then remove."""
+        return self.configuration.select_replicas((*self.configuration.voters, self.seed_name))
 
 
 GuardRequest = GetStatus | JoinRound | AssignLedgerId | ConfirmRound | StartGeneration

@@ -4,7 +4,7 @@ import zlib
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
-from guildhall.config import Topology
+from guildhall.config.cluster import ClusterConfiguration, get_majority_size
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.commit_position import CommitPosition
 from guildhall.ledger.etcd.generations import LogPosition, create_cluster_id, split_cluster_id
@@ -34,39 +34,51 @@ class RecoveryBlockedError(UnavailableError):
     """The available replicas do not prove a recovery safe. The message names the replicas needed."""
 
 
-def get_required_report_count(topology: Topology) -> int:
+def get_required_report_count(voters: Collection[str]) -> int:
     """A majority plus one shares two replicas with every majority, and so at least one intact disk."""
-    return min(topology.quorum_size + 1, len(topology.replicas))
+    return min(get_majority_size(voters) + 1, len(voters))
 
 
-def check_participants(topology: Topology, names: Collection[str]) -> None:
-    required_count = get_required_report_count(topology)
-    if (deficit := required_count - len(names)) > 0:
-        absent_names = _get_other_names(topology, names)
-        quantifier = "" if deficit == len(absent_names) else f"{deficit} of "
-        raise RecoveryBlockedError(
-            f"the ledger has no quorum, and a safe recovery needs {required_count} of "
-            f"{len(topology.replicas)} replicas: start or reconnect {quantifier}{_join_names(absent_names)}"
-        )
+def has_enough_participants(configuration: ClusterConfiguration, names: Collection[str]) -> bool:
+    return not any(_count_missing_reports(voters, names) for voters in configuration.voter_sets)
 
 
-def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str, LogPosition]:
+def check_participants(configuration: ClusterConfiguration, names: Collection[str]) -> None:
+    for voters in configuration.voter_sets:
+        if deficit := _count_missing_reports(voters, names):
+            absent_names = _get_other_names(voters, names)
+            quantifier = "" if deficit == len(absent_names) else f"{deficit} of "
+            raise RecoveryBlockedError(
+                f"the ledger has no quorum, and a safe recovery needs {get_required_report_count(voters)} of "
+                f"{len(voters)} replicas: start or reconnect {quantifier}{_join_names(absent_names)}"
+            )
+
+
+def _count_missing_reports(voters: Collection[str], names: Collection[str]) -> int:
+    return max(0, get_required_report_count(voters) - sum(voter in names for voter in voters))
+
+
+def choose_seed(
+    configuration: ClusterConfiguration, reports: Mapping[str, Report]
+) -> tuple[str, LogPosition]:
     """Return a replica whose log holds every committed entry. Raises RecoveryBlockedError."""
-    check_participants(topology, reports)
+    check_participants(configuration, reports)
     positions = _exclude_corrupt_databases(reports, _get_comparable_positions(reports))
-    needed_names = _join_names(_get_other_names(topology, positions))
+    intact_names = {name for name, report in reports.items() if name in positions or report.is_new}
+    needed_names = _join_names(_get_other_names(configuration.all_voters, intact_names))
     # Initializing again would replace a ledger that has been used with an empty one.
     used_names = [name for name, report in reports.items() if report.position and report.position.generation]
-    if len(positions) < topology.quorum_size:
+    if not (positions and configuration.has_majority(intact_names)):
         remedy = "initialize or restore" if positions and not used_names else "restore a backup on"
         exception = "" if positions else "; only a new deployment needs `guildhall host init` instead"
-        first_remedy = _format_first_remedy(topology, reports)
         raise RecoveryBlockedError(
-            f"a safe recovery needs this ledger's data on {topology.quorum_size} replicas, but it is absent "
-            f"or corrupt on {needed_names}: {first_remedy}reattach their disks, or {remedy} every replica"
+            f"a safe recovery needs this ledger's data on {get_majority_size(configuration.voters)} "
+            f"replicas, but it is absent or corrupt on {needed_names}: "
+            f"{_format_first_remedy(configuration, reports)}reattach their disks, or {remedy} every replica"
             + exception
         )
-    _check_torn_logs(topology, reports, positions)
+    for voters in configuration.voter_sets:
+        _check_torn_logs(voters, reports, intact_names.intersection(voters))
     last_position = max(positions.values())
     is_new = last_position.generation == 0
     if is_new and used_names:
@@ -78,18 +90,20 @@ def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str,
         raise RecoveryBlockedError(
             f"a new ledger needs every replica, initialized identically: initialize and start {needed_names}"
         )
-    _check_commit_positions(topology, reports, last_position)
+    if configuration.ledger_id not in (None, last_position.ledger_id):
+        other_names = _join_names(_get_other_names(reports, intact_names))
+        raise RecoveryBlockedError(f"the disk of one of {other_names} belongs to another ledger")
+    _check_commit_positions(configuration, reports, last_position)
     errors = {name: report.storage_error for name, report in reports.items() if report.storage_error}
     seed_names = {name for name, position in positions.items() if position == last_position} - errors.keys()
-    min_working_count = len(topology.replicas) if is_new else topology.quorum_size
-    if not seed_names or len(reports) - len(errors) < min_working_count:
+    if not seed_names or (is_new and errors) or not configuration.has_majority(reports.keys() - errors):
         causes = _join_names(f"{name} ({error})" for name, error in errors.items())
         raise RecoveryBlockedError(f"recovery needs working storage on {causes}")
-    return min(seed_names), last_position
+    return min(seed_names.intersection(configuration.voters) or seed_names), last_position
 
 
-def _format_first_remedy(topology: Topology, reports: Mapping[str, Report]) -> str:
-    absent_names = _join_names(_get_other_names(topology, reports))
+def _format_first_remedy(configuration: ClusterConfiguration, reports: Mapping[str, Report]) -> str:
+    absent_names = _join_names(_get_other_names(configuration.all_voters, reports))
     return f"first start or reconnect {absent_names}; otherwise " if absent_names else ""
 
 
@@ -113,7 +127,9 @@ def _is_abandoned_log(reports: Mapping[str, Report], name: str, position: LogPos
     )
 
 
-def _check_commit_positions(topology: Topology, reports: Mapping[str, Report], position: LogPosition) -> None:
+def _check_commit_positions(
+    configuration: ClusterConfiguration, reports: Mapping[str, Report], position: LogPosition
+) -> None:
     """Detect damage beyond the tolerance. Within it, the latest position includes every committed entry."""
     commits = _get_commit_positions(reports, position.ledger_id)
     # A generation that was seeded from old disks can have the latest and longest log.
@@ -126,15 +142,15 @@ def _check_commit_positions(topology: Topology, reports: Mapping[str, Report], p
     if observer_names:
         raise RecoveryBlockedError(
             f"the latest usable log lacks entries that were committed on {_join_names(observer_names)}: "
-            f"{_format_first_remedy(topology, reports)}{ROLLBACK_REMEDY}"
+            f"{_format_first_remedy(configuration, reports)}{ROLLBACK_REMEDY}"
         )
 
 
-def _check_torn_logs(topology: Topology, reports: Mapping[str, Report], names: Collection[str]) -> None:
+def _check_torn_logs(voters: Collection[str], reports: Mapping[str, Report], names: Collection[str]) -> None:
     """A torn log among names counts as damaged while an absent replica could hold its lost entries."""
     torn_names = [name for name in names if reports[name].is_torn]
-    absent_names = _get_other_names(topology, reports)
-    if absent_names and len(names) - len(torn_names) < topology.quorum_size:
+    absent_names = _get_other_names(voters, reports)
+    if absent_names and len(names) - len(torn_names) < get_majority_size(voters):
         raise RecoveryBlockedError(
             f"the logs of {_join_names(torn_names)} end in an incomplete record, so a safe recovery needs "
             f"every replica: start or reconnect {_join_names(absent_names)}"
@@ -188,8 +204,8 @@ def _get_comparable_positions(reports: Mapping[str, Report]) -> dict[str, LogPos
     return {name: position for name, position in positions.items() if identifiers[name] == identifier}
 
 
-def _get_other_names(topology: Topology, names: Collection[str]) -> list[str]:
-    return [replica.name for replica in topology.replicas if replica.name not in names]
+def _get_other_names(voters: Iterable[str], names: Collection[str]) -> list[str]:
+    return [voter for voter in voters if voter not in names]
 
 
 def _join_names(names: Iterable[str]) -> str:
@@ -200,7 +216,8 @@ class RecoveryRound:
     """Collects reports, confirms that every reporter is still stopped, then starts the next generation.
 
     The confirmation proves that all reporters were stopped at one instant. Members never restart, so no
-    earlier generation can commit after it. nonces holds each participant's Status.nonce.
+    earlier generation can commit after it. nonces holds each participant's Status.nonce. The round counts
+    against configuration, and so ends when a participant knows a later one.
 
     Before a ledger's first generation, all replicas store a new ledger ID, which is as random as the round's
     nonce. A replica that misses the start of that generation thus still belongs to the ledger.
@@ -209,19 +226,23 @@ class RecoveryRound:
     """
 
     def __init__(
-        self, topology: Topology, round_id: RoundId, nonces: Mapping[str, str], max_attempt_count: int = 1
+        self,
+        configuration: ClusterConfiguration,
+        round_id: RoundId,
+        nonces: Mapping[str, str],
+        max_attempt_count: int = 1,
     ) -> None:
         self.has_failed_request = False
         self._max_attempt_count = max_attempt_count
         self._failure_counts: Counter[str] = Counter()
-        self._topology = topology
+        self._configuration = configuration
         self._round_id = round_id
         self._nonces = dict(nonces)
         self._reports: dict[str, Report] = {}
         self._assignment: AssignLedgerId | None = None
         self._decision: StartGeneration | None = None
         self._unconfirmed_names: set[str] = set()
-        self._elapsed_seconds = 0.0
+        self._duration = 0.0
 
     @property
     def is_finished(self) -> bool:
@@ -244,7 +265,7 @@ class RecoveryRound:
             return
         if isinstance(request, StartGeneration):
             del self._nonces[name]
-        elif status is None or status.round_id != self._round_id:
+        elif status is None or status.round_id != self._round_id or self._is_outdated(status):
             self._nonces.clear()
         elif isinstance(request, ConfirmRound):
             self._unconfirmed_names.discard(name)
@@ -253,22 +274,26 @@ class RecoveryRound:
             if self._has_all_reports():
                 self._decide_seed()
 
-    def advance_time(self, seconds: float) -> None:
-        self._elapsed_seconds += seconds
-        elapsed_timeouts = self._elapsed_seconds / self._topology.failure_timeout_seconds
+    def advance_time(self, duration: float) -> None:
+        """duration is in units of Topology.failure_timeout_seconds."""
+        self._duration += duration
         if self._decision or self.is_finished:
             return
-        if self._has_all_reports() and elapsed_timeouts > BLOCKED_ROUND_DURATION:
+        if self._has_all_reports() and self._duration > BLOCKED_ROUND_DURATION:
             self._nonces.clear()
-        elif elapsed_timeouts > REPORT_TIMEOUT:
+        elif self._duration > REPORT_TIMEOUT:
             self._decide_seed()
+
+    def _is_outdated(self, status: Status) -> bool:
+        own, other = self._configuration, status.configuration
+        return other.version > own.version and own.ledger_id in (None, other.ledger_id)
 
     def _has_all_reports(self) -> bool:
         return len(self._reports) == len(self._nonces)
 
     def _decide_seed(self) -> None:
         try:
-            seed_name, position = choose_seed(self._topology, self._reports)
+            seed_name, position = choose_seed(self._configuration, self._reports)
         except RecoveryBlockedError:
             # Every guard derives its pause_reason from the same reports.
             return
@@ -281,8 +306,6 @@ class RecoveryRound:
             self._reports.clear()
             return
         cluster_id = create_cluster_id(position.ledger_id, self._round_id.generation)
-        self._decision = StartGeneration(
-            self._round_id, cluster_id, seed_name, self._topology.replicas, position
-        )
+        self._decision = StartGeneration(self._round_id, cluster_id, seed_name, self._configuration, position)
         self._nonces = {name: self._nonces[name] for name in self._reports}
         self._unconfirmed_names = set(self._reports)

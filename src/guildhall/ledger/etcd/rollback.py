@@ -20,7 +20,7 @@ class RollbackDetector:
 
     def __init__(self, quorum_size: int) -> None:
         self.latest_header = ResponseHeader()
-        self._quorum_size = quorum_size
+        self.quorum_size = quorum_size
         # One member with a lower revision may be corrupt, which the ledger tolerates.
         self._outdated_member_ids: set[int] = set()
 
@@ -46,7 +46,7 @@ class RollbackDetector:
             f"revision={header.revision} is lower than the earlier revision={earlier_header.revision}"
         )
         self._outdated_member_ids.add(header.member_id)
-        if len(self._outdated_member_ids) >= self._quorum_size:
+        if len(self._outdated_member_ids) >= self.quorum_size:
             logger.error("%s", await report_rollback(gateway, regression))
             self.latest_header = header
         raise UnavailableError(regression)

@@ -1,4 +1,4 @@
-"""A supervisor's files: the bootstrap, one data directory per member, and the promised generation."""
+"""A supervisor's files: the bootstrap, one data directory per member, the promise and the configuration."""
 
 import errno
 import logging
@@ -7,20 +7,27 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
+import msgspec
+
+from guildhall.config.cluster import ClusterConfiguration
 from guildhall.errors import IntegrityError
 from guildhall.ledger.etcd.bootstrap import (
     BOOTSTRAP_FILE_NAME,
+    CONFIGURATION_FILE_NAME,
     LedgerIdentity,
     read_bootstrap,
     write_identity,
 )
+from guildhall.ledger.etcd.checksums import append_checksum, remove_checksum
 from guildhall.ledger.etcd.promise import ETCD_DIRECTORY_NAME, read_promise, write_promise
 from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, RaftLog, create_bootstrap_log, read_log, write_log
 from guildhall.ledger.etcd.wal import SEGMENT_BYTES
-from guildhall.system.durable_files import create_directory, sync_directory
+from guildhall.system.durable_files import create_directory, sync_directory, write_file_atomically
 from guildhall.system.limits import is_limit_error
 
 MEMBER_PREFIX = "member-"
+# Exists from the time at which the ledger lists a replica without a vote until its first member serves.
+NEW_REPLICA_FILE_NAME = "new-replica"
 # etcd preallocates two log segments; the third allows for the database.
 MIN_FREE_BYTES = 3 * SEGMENT_BYTES
 
@@ -46,6 +53,32 @@ class MemberStorage:
 
     def read_promise(self) -> int:
         return read_promise(self._data_directory)
+
+    def read_configuration(self) -> ClusterConfiguration | None:
+        """Return None if the file is absent or corrupt."""
+        try:
+            content = (self._directory / CONFIGURATION_FILE_NAME).read_bytes()
+            return msgspec.json.decode(
+                remove_checksum(CONFIGURATION_FILE_NAME, content), type=ClusterConfiguration
+            )
+        except (OSError, IntegrityError) as error:
+            if is_limit_error(error):
+                raise
+            return None
+
+    def write_configuration(self, configuration: ClusterConfiguration) -> None:
+        """Durably store configuration, unless the file has a later one."""
+        if not ((stored := self.read_configuration()) and stored.supersedes(configuration)):
+            content = append_checksum(CONFIGURATION_FILE_NAME, msgspec.json.encode(configuration))
+            create_directory(self._directory, 0o700)
+            write_file_atomically(self._directory / CONFIGURATION_FILE_NAME, content)
+
+    def mark_as_new(self) -> None:
+        """Record that no vote of this replica counts yet, so that a missing log is no damage."""
+        write_file_atomically(self._directory / NEW_REPLICA_FILE_NAME, b"")
+
+    def is_new(self) -> bool:
+        return (self._directory / NEW_REPLICA_FILE_NAME).exists() and self._find_log() == (None, None)
 
     def assign_ledger_id(self, ledger_id: int) -> None:
         """Durably make the bootstrap part of the ledger with ledger_id."""
@@ -86,6 +119,7 @@ class MemberStorage:
         """Delete the older data. Call this once the member in member_directory has applied a new entry."""
         # etcd does not synchronize this directory after it stores a snapshot.
         sync_directory(member_directory / SNAPSHOT_PATH)
+        (self._directory / NEW_REPLICA_FILE_NAME).unlink(missing_ok=True)
         self._remove_sources(path for path in self._list_sources() if path != member_directory)
 
     def _list_member_directories(self) -> list[Path]:

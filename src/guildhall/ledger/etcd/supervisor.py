@@ -8,6 +8,7 @@ import textwrap
 from concurrent.futures import ThreadPoolExecutor
 
 from guildhall.config import Endpoint, LedgerConfig, ReplicaEndpoint
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import GuildhallError
 from guildhall.formats.wire.protocols import GUARD_PROTOCOL
 from guildhall.ledger.etcd.binary import find_etcd_binary
@@ -33,17 +34,27 @@ logger = logging.getLogger(__name__)
 
 
 class EtcdSupervisor:
-    """Keeps an etcd member running on this replica whenever the guard finds that safe."""
+    """Keeps an etcd member running on this replica whenever the guard finds that safe.
 
-    def __init__(self, config: LedgerConfig) -> None:
+    tracker receives each configuration that the guard learns.
+    """
+
+    def __init__(self, config: LedgerConfig, tracker: ConfigurationTracker) -> None:
         check_address_space_limit()
         self._config = config
         self._timeout_seconds = PEER_TIMEOUT_FACTOR * config.topology.failure_timeout_seconds
-        promised_generation = MemberStorage(config.data_directory).read_promise()
-        self._guard = Guard(config.topology, config.name, secrets.token_hex(16), promised_generation)
+        self._tracker = tracker
+        storage = MemberStorage(config.data_directory)
+        self._guard = Guard(
+            config.topology,
+            config.name,
+            secrets.token_hex(16),
+            storage.read_promise(),
+            storage.read_configuration(),
+        )
         self._disk_executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="etcd-storage")
         binary = find_etcd_binary(config.etcd_binary)
-        self._runner = MemberRunner(config, self._guard.replica, binary, self._disk_executor)
+        self._runner = MemberRunner(config, self._guard, binary, self._disk_executor)
 
     @property
     def pause_reason(self) -> str | None:
@@ -52,8 +63,13 @@ class EtcdSupervisor:
 
     @property
     def is_ledger_confirmed(self) -> asyncio.Event:
-        """Set once the data directory is known not to belong to another ledger than the other replicas."""
+        """Set once the ledger is known to list this replica, and its data directory is of no other one."""
         return self._runner.is_ledger_confirmed
+
+    @property
+    def stored_version(self) -> int:
+        """That of the configuration on this replica's disk."""
+        return self._guard.stored_version
 
     @property
     def _tick_seconds(self) -> float:
@@ -66,9 +82,8 @@ class EtcdSupervisor:
                 tasks.create_task(self._serve_peers())
                 tasks.create_task(self._advance_clock())
                 tasks.create_task(self._maintain_disk_reserve())
-                for replica in self._config.topology.replicas:
-                    if replica.name != self._config.name:
-                        tasks.create_task(self._poll_peer(replica))
+                tasks.create_task(self._follow_configuration(tasks))
+                tasks.create_task(self._store_configurations())
                 while True:
                     task = self._guard.task
                     execution = tasks.create_task(self._execute_task(task))
@@ -95,6 +110,24 @@ class EtcdSupervisor:
             handle_request,
             self._timeout_seconds,
         )
+
+    async def _follow_configuration(self, tasks: asyncio.TaskGroup) -> None:
+        polls: dict[ReplicaEndpoint, asyncio.Task[None]] = {}
+        while True:
+            self._tracker.update_configuration(self._guard.own_configuration)
+            peers = set(self._guard.peers.values())
+            for replica in polls.keys() - peers:
+                polls.pop(replica).cancel()
+            for replica in peers - polls.keys():
+                polls[replica] = tasks.create_task(self._poll_peer(replica))
+            await asyncio.sleep(self._tick_seconds)
+
+    async def _store_configurations(self) -> None:
+        while True:
+            # After a failure, the next change waits for the other replicas' disks.
+            with contextlib.suppress(OSError):
+                await self._runner.store_configuration()
+            await asyncio.sleep(SERVING_TICK_SECONDS)
 
     async def _poll_peer(self, replica: ReplicaEndpoint) -> None:
         endpoint = Endpoint(name=replica.name, host=replica.host, port=replica.guard_port)

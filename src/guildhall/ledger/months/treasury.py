@@ -35,6 +35,7 @@ from guildhall.accounting.settlement import (
     verify_total,
 )
 from guildhall.accounting.valuation import RULE_VERSION, list_rule_versions
+from guildhall.config.cluster import get_majority_size
 from guildhall.errors import ConflictError, NotFoundError, RateLimitError, UnavailableError
 from guildhall.ledger.control.metadata import LedgerView, MetadataStore
 from guildhall.ledger.keyspace import keys
@@ -67,14 +68,11 @@ CALENDAR_INTERVAL_SECONDS = 2.0
 
 
 class Treasury:
-    """quorum_size is the number of replica clocks that must pass a month's calendar end to end it."""
-
     def __init__(
         self,
         store: TransactionStore,
         metadata: MetadataStore,
         replicas: ReplicaClient,
-        quorum_size: int,
         guard: WriteGuard | None = None,
     ) -> None:
         self._store = GuardedStore(store, guard) if guard else store
@@ -83,11 +81,10 @@ class Treasury:
         self._guard = guard
         self._metadata = metadata
         self._replicas = replicas
-        self._quorum_size = quorum_size
 
     def bind_guard(self, guard: WriteGuard) -> "Treasury":
         """Return a treasury whose writes raise StaleReadError once guard has failed."""
-        return Treasury(self._unguarded_store, self._metadata, self._replicas, self._quorum_size, guard)
+        return Treasury(self._unguarded_store, self._metadata, self._replicas, guard)
 
     async def end_month(self, month: str) -> Month:
         """Fix the step range of month and open the next one, unless that has happened already."""
@@ -109,7 +106,7 @@ class Treasury:
         statuses = await self._replicas.get_statuses()
         clock_times = [status.clock_time for status in statuses.values() if status is not None]
         time_zone = view.control.manifest.time_zone
-        while has_calendar_month_ended(view.open_month, time_zone, clock_times, self._quorum_size):
+        while has_calendar_month_ended(view.open_month, time_zone, clock_times, get_majority_size(statuses)):
             ended = await self.end_month(view.open_month)
             logger.info("month=%s ended at end_step=%s", ended.month, ended.end_step)
             view = await self._metadata.read_view()

@@ -13,6 +13,7 @@ from prometheus_client import Gauge, Histogram
 
 from guildhall.accounting.records import Head
 from guildhall.config import LedgerConfig
+from guildhall.config.cluster import ClusterConfiguration
 from guildhall.errors import GuildhallError, NotFoundError, NotRestoredError, UnavailableError
 from guildhall.formats.wire.protocols import REPLICA_PROTOCOL
 from guildhall.ledger.control.metadata import MetadataStore
@@ -59,6 +60,7 @@ class ReplicaServer:
     """peers reaches the other replicas. get_etcd_pause_reason supplies the state of the etcd member.
 
     Until is_ledger_confirmed is set, the disk may be another ledger's, so only GetStatus is answered.
+    The same holds once the replica is removed. get_stored_version supplies that of the configuration file.
     """
 
     def __init__(
@@ -68,7 +70,14 @@ class ReplicaServer:
         peers: ReplicaClient,
         get_etcd_pause_reason: Callable[[], str | None],
         is_ledger_confirmed: asyncio.Event | None = None,
+        get_stored_version: Callable[[], int] = lambda: 0,
     ) -> None:
+        (self.endpoint,) = (replica for replica in config.topology.replicas if replica.name == config.name)
+        self._peers = peers
+        self._get_stored_version = get_stored_version
+        self._configuration = ClusterConfiguration.from_topology(config.topology)
+        # That of _configuration before the latest view was read.
+        self._view_configuration_version = 0
         self._config = config
         self._metadata = metadata
         self._get_etcd_pause_reason = get_etcd_pause_reason
@@ -115,6 +124,10 @@ class ReplicaServer:
                     (self._scrub_store, SCRUB_INTERVAL_SECONDS),
                 ):
                     tasks.create_task(_run_periodically(action, interval_seconds))
+
+    def follow_configuration(self, configuration: ClusterConfiguration) -> None:
+        self._configuration = configuration
+        self._peers.tracker.update_configuration(configuration.exclude_replica(self._config.name))
 
     async def _serve_requests(self, port: int) -> None:
         await serve_rpc(
@@ -171,9 +184,13 @@ class ReplicaServer:
             raise
 
     async def _admit_request(self, request: messages.ReplicaRequest) -> None:
-        """Raise UnavailableError while the disk may hold another history."""
+        """Raise UnavailableError while the disk may hold another history, or the replica is removed."""
+        if isinstance(request, messages.GetStatus):
+            return
+        if reason := self._describe_removal():
+            raise UnavailableError(reason)
         is_verified = self._writer.is_history_verified
-        if is_verified.is_set() or isinstance(request, messages.GetStatus):
+        if is_verified.is_set():
             return
         is_confirmed = self._is_ledger_confirmed is None or self._is_ledger_confirmed.is_set()
         # Replicas whose open segments are all damaged need each other's frames to verify their histories.
@@ -202,19 +219,28 @@ class ReplicaServer:
 
     def _get_status(self) -> messages.ReplicaStatus:
         lost_assets = tuple(sorted(self._history.repairs.lost_assets))
+        repair_count = self._count_pending_repairs()
         return messages.ReplicaStatus(
             model_version=self._core.committed_version,
             storage_bytes=self._capacity.storage_bytes,
             seconds_until_full=self._capacity.estimate_seconds_until_full(),
-            pause_reason=self._describe_stalled_write()
+            pause_reason=self._describe_removal()
+            or self._describe_stalled_write()
             or self._capacity.get_pause_reason(time.monotonic())
             or self._get_etcd_pause_reason()
             or self._rollback_reason
             or self._catch_up_failure,
             clock_time=time.time(),
-            pending_repair_count=self._count_pending_repairs() + len(lost_assets),
+            pending_repair_count=repair_count + len(lost_assets),
             lost_assets=lost_assets,
+            configuration_version=self._get_stored_version(),
+            complete_configuration_version=0 if repair_count else self._view_configuration_version,
         )
+
+    def _describe_removal(self) -> str | None:
+        if self._configuration.has_replica(self.endpoint):
+            return None
+        return f"{self._config.name} is not in version={self._configuration.version} of the configuration"
 
     def _describe_stalled_write(self) -> str | None:
         if self._store.measure_pending_write_seconds() < STALLED_WRITE_SECONDS:
@@ -288,6 +314,7 @@ class ReplicaServer:
         await scrub_store(self._history)
 
     async def _apply_retention(self) -> None:
+        configuration_version = self._configuration.version
         try:
             # Deleting by the previous view leaves readers with a slightly old head one interval to finish.
             if retention := self._history.retention:
@@ -303,6 +330,7 @@ class ReplicaServer:
             head = min(view.head, state.head, key=lambda head: head.model_version)
             self._history.update_retention(replace(view, head=head))
             self._is_view_current = True
+            self._view_configuration_version = configuration_version
             IS_CONVERGED.set(state.progress.has_converged(view.control))
 
     async def _measure_capacity(self) -> None:

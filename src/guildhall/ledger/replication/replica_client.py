@@ -18,6 +18,7 @@ from guildhall.accounting.progress import Progress
 from guildhall.accounting.records import Head, StepPayload, compute_sha256, decode_record_header
 from guildhall.accounting.weighted_totals import StepScale
 from guildhall.config import TlsConfig, Topology
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import NotFoundError, UnavailableError
 from guildhall.ledger.replication import replica_messages as messages
 from guildhall.ledger.replication.replica_group import ReplicaGroup
@@ -30,8 +31,11 @@ MAX_STORE_REQUEST_BYTES = 32 << 20
 
 
 class ReplicaClient:
-    def __init__(self, topology: Topology, tls: TlsConfig) -> None:
-        self._group = ReplicaGroup(topology, tls)
+    def __init__(
+        self, topology: Topology, tls: TlsConfig, tracker: ConfigurationTracker | None = None
+    ) -> None:
+        self.tracker = tracker or ConfigurationTracker(topology)
+        self._group = ReplicaGroup(topology, tls, self.tracker)
 
     async def __aenter__(self) -> Self:
         return self

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import time
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import Any, TypeVar
 
@@ -11,6 +12,7 @@ import msgspec
 
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.config import TlsConfig, Topology
+from guildhall.config.cluster import ClusterConfiguration, ConfigurationTracker, get_majority_size
 from guildhall.errors import (
     ExpiredError,
     GuildhallError,
@@ -58,22 +60,40 @@ MAX_BACKLOG_LENGTH = 8
 
 
 class ReplicaGroup:
-    def __init__(self, topology: Topology, tls: TlsConfig) -> None:
-        context = create_tls_context(tls, is_server=False)
+    """The replicas are those of tracker's configuration."""
+
+    def __init__(self, topology: Topology, tls: TlsConfig, tracker: ConfigurationTracker) -> None:
+        self._context = create_tls_context(tls, is_server=False)
         self._topology = topology
-        self._clients = {
-            replica.name: RpcClient(
-                replica, context, REPLICA_PROTOCOL, REPLICA_ROLE, topology.failure_timeout_seconds
-            )
-            for replica in topology.replicas
-        }
+        # This keeps the clients of removed replicas, which running requests may still name.
+        self._clients: dict[str, RpcClient] = {}
         # The replica that answered last comes first. The random start spreads the callers over replicas.
-        self._read_order = random.sample(list(self._clients), len(self._clients))
-        self._answer_times = dict.fromkeys(self._clients, 0.0)
+        self._read_order: list[str] = []
+        self._answer_times: defaultdict[str, float] = defaultdict(float)
         self._large_read_slots = asyncio.Semaphore(MAX_LARGE_READS)
-        self._write_locks = {name: asyncio.Lock() for name in self._clients}
-        self._backlogs: dict[str, list[asyncio.Task[Any]]] = {name: [] for name in self._clients}
+        self._write_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._backlogs: defaultdict[str, list[asyncio.Task[Any]]] = defaultdict(list)
         self._tasks = TaskSet()
+        tracker.add_listener(self._follow_replicas)
+
+    def _follow_replicas(self, configuration: ClusterConfiguration) -> None:
+        self._configuration = configuration
+        self._names = [replica.name for replica in configuration.replicas]
+        for client in self._clients.values():
+            if client.endpoint not in configuration.replicas:
+                client.close()
+        for replica in configuration.replicas:
+            if replica.name not in self._clients or self._clients[replica.name].endpoint != replica:
+                self._clients[replica.name] = RpcClient(
+                    replica,
+                    self._context,
+                    REPLICA_PROTOCOL,
+                    REPLICA_ROLE,
+                    self._topology.failure_timeout_seconds,
+                )
+        kept_names = [name for name in self._read_order if name in self._names]
+        new_names = [name for name in self._names if name not in kept_names]
+        self._read_order = kept_names + random.sample(new_names, len(new_names))
 
     def close(self) -> None:
         self._tasks.cancel_tasks()
@@ -90,7 +110,7 @@ class ReplicaGroup:
             name: self._tasks.start_redundant_task(
                 self._call_replica(name, encoded, response_type, timeout_seconds)
             )
-            for name in self._clients
+            for name in self._names
         }
 
     async def wait_for_broadcast(self, tasks: Mapping[str, asyncio.Task[T]]) -> None:
@@ -104,20 +124,23 @@ class ReplicaGroup:
     async def write_to_majority(
         self, requests: Sequence[ReplicaRequest], response_type: type[T]
     ) -> dict[str, T]:
-        """Send requests in order to every replica, and return once a majority has accepted all of them.
+        """Send requests in order to every replica, and return once a majority of the voters has them.
 
         Returns each such replica's response to the first request. The other replicas continue meanwhile.
         """
         encoded = [msgspec.msgpack.encode(request) for request in requests]
         pending = {
             self._tasks.start_redundant_task(self._write_to_replica(name, encoded, response_type)): name
-            for name in self._clients
+            for name in self._names
         }
         responses: dict[str, T] = {}
         errors: dict[str, Exception] = {}
-        quorum_size = self._topology.quorum_size
+        has_majority, quorum_size = (
+            self._configuration.has_majority,
+            get_majority_size(self._configuration.voters),
+        )
         try:
-            while len(responses) < quorum_size <= len(responses) + len(pending):
+            while not has_majority(responses) and has_majority([*responses, *pending.values()]):
                 done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
                 for task in done:
                     name = pending.pop(task)
@@ -128,7 +151,7 @@ class ReplicaGroup:
         finally:
             for task, name in pending.items():
                 self._add_to_backlog(name, task)
-        if len(responses) < quorum_size:
+        if not has_majority(responses):
             refusals = (error for error in errors.values() if not isinstance(error, UnavailableError))
             raise next(refusals, _combine_errors(f"fewer than {quorum_size} replicas acknowledged", errors))
         return responses

@@ -171,3 +171,7 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     pending_repair_count: int = 0
     # The SHA-256 of each asset that the replica lacks and no peer had. pending_repair_count includes them.
     lost_assets: tuple[str, ...] = ()
+    # The version of the ClusterConfiguration on the replica's disk.
+    configuration_version: int = 0
+    # The replica holds everything that was committed before this version of it; 0 while repairs are pending.
+    complete_configuration_version: int = 0

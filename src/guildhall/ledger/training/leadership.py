@@ -12,7 +12,13 @@ from guildhall.errors import ConflictError, FencedError, UnavailableError
 from guildhall.formats.heads import encode_stored_head
 from guildhall.ledger.control import control_log
 from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.configuration import (
+    CONFIGURATION_READ,
+    create_version_condition,
+    track_configuration,
+)
 from guildhall.ledger.keyspace.transactions import (
+    Condition,
     Get,
     Put,
     TransactionResult,
@@ -70,7 +76,8 @@ def decode_leader(result: TransactionResult) -> Leader:
 class Leadership:
     """Every method raises UnavailableError for an unknown outcome and may then be called again.
 
-    Without replicas, it cannot lead a ledger whose head has an earlier format.
+    Without replicas, it cannot lead a ledger whose head has an earlier format. With them, it keeps their
+    tracker current, and each commit names the configuration under which they have stored its steps.
     """
 
     def __init__(self, store: TransactionStore, name: str, replicas: ReplicaClient | None = None) -> None:
@@ -80,7 +87,11 @@ class Leadership:
         self._heartbeat_count = 0
 
     async def read_leader(self) -> Leader:
-        return decode_leader(await self._store.run_transaction([], [Get(keys.EPOCH), Get(keys.LEADER)]))
+        result = await self._store.run_transaction(
+            [], [Get(keys.EPOCH), Get(keys.LEADER), CONFIGURATION_READ]
+        )
+        self._track_configuration(result)
+        return decode_leader(result)
 
     async def acquire_epoch(self, observed: Leader) -> tuple[int, Head]:
         """Start the epoch after observed.epoch and abort all steps in flight. Return the epoch and its head.
@@ -114,9 +125,13 @@ class Leadership:
         counter = keys.encode_number(self._heartbeat_count)
         result = await self._store.run_transaction(
             [_create_fence(epoch), ValueCondition(keys.LEADER, counter, "LESS")],
-            [Put(keys.LEADER, counter + keys.encode_value(_Heartbeat(self._name, status)))],
+            [
+                Put(keys.LEADER, counter + keys.encode_value(_Heartbeat(self._name, status))),
+                CONFIGURATION_READ,
+            ],
             [Get(keys.EPOCH)],
         )
+        self._track_configuration(result)
         if not result.succeeded:
             _verify_epoch(result, epoch)
 
@@ -160,13 +175,25 @@ class Leadership:
         """Advance the head: the only commit point. incarnations names the replicas that stored the steps.
 
         After UnavailableError, call again with the same heads: the stored hash shows whether it committed.
-        Raises FencedError if epoch is over, and ConflictError if the head is not previous_head or a replica
-        has restarted since it acknowledged, in which case the payloads must be stored again.
+        Raises FencedError if epoch is over, and ConflictError if the head is not previous_head. It is also
+        raised if a replica has restarted or the configuration has changed, and the payloads must then be
+        stored again.
 
         The last added_event_count events of the steps are not in etcd; this transaction acknowledges them.
         Readers find them in the records, like trimmed events. Raises ConflictError if the log has grown.
         """
-        conditions = [_create_fence(epoch), ValueCondition(keys.HEAD, encode_stored_head(previous_head))]
+        conditions: list[Condition] = [
+            _create_fence(epoch),
+            ValueCondition(keys.HEAD, encode_stored_head(previous_head)),
+        ]
+        if self._replicas:
+            configuration = self._replicas.tracker.configuration
+            if not configuration.has_majority(incarnations):
+                raise ConflictError(
+                    f"replicas={list(incarnations)} are no majority in version={configuration.version} of "
+                    "the configuration"
+                )
+            conditions.append(create_version_condition(configuration.version))
         for name, incarnation in incarnations.items():
             conditions.append(ValueCondition(keys.INCARNATIONS + name, keys.encode_number(incarnation)))
         writes = [Put(keys.HEAD, encode_stored_head(head))]
@@ -177,8 +204,9 @@ class Leadership:
         result = await self._store.run_transaction(
             conditions,
             [*writes, control_log.create_event_trim(head.control_sequence)],
-            [Get(keys.EPOCH), Get(keys.HEAD), Get(keys.SEQUENCE)],
+            [Get(keys.EPOCH), Get(keys.HEAD), Get(keys.SEQUENCE), CONFIGURATION_READ],
         )
+        self._track_configuration(result)
         if result.succeeded or (current_head := keys.get_head(result)) == head:
             return
         _verify_epoch(result, epoch)
@@ -186,7 +214,14 @@ class Leadership:
             raise ConflictError(f"previous_head={previous_head} is not the current head={current_head}")
         if added_event_count and keys.decode_number(result, keys.SEQUENCE) != last_sequence:
             raise ConflictError(f"another change was acknowledged after sequence={last_sequence}")
-        raise ConflictError(f"a replica restarted after acknowledging with incarnations={dict(incarnations)}")
+        raise ConflictError(
+            f"a replica restarted after acknowledging with incarnations={dict(incarnations)}, or the "
+            "configuration changed"
+        )
+
+    def _track_configuration(self, result: TransactionResult) -> None:
+        if self._replicas:
+            track_configuration(self._replicas.tracker, result)
 
     async def _check_replica_release(self) -> None:
         """An earlier release cannot read an upgraded head, and its replicas do not answer this one."""

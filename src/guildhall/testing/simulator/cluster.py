@@ -322,7 +322,7 @@ class SimulatedCluster:
 
     async def _run_client(self, process: Process) -> None:
         store, metadata, replicas = self.connect_ledger(process)
-        treasury = Treasury(store, metadata, replicas, self.topology.quorum_size)
+        treasury = Treasury(store, metadata, replicas)
         generator = self.scheduler.random
         await SimulatedClient(
             metadata,

@@ -1,0 +1,65 @@
+# Changing the hosts of a running cluster
+
+## Problem
+
+The replicas and workers were a static table in every process's file. Adding a worker restarted every host, and the
+replica set was fixed for life, because the [recovery proof](etcd-guard.md) counts reports against that table. One
+replica that restarted with five names in its table stalled commits for 20 s.
+
+## Options
+
+Only the last one was built.
+
+| Option | Assessment |
+| --- | --- |
+| Change the replicas only in a recovery round | The simplest proof, since a generation has one replica set. Every change would stop all members, and a round takes longer than the 2 s that a change may cost. |
+| Stable sets of 2 and 4 replicas, one addition or removal each | A restart removes a member for a moment. With 4 replicas, 2 then commit, and with 2, one does. A recovery would need all 4, and three intact disks. |
+| etcd's learners | One at a time, with promotion bugs in the releases that we accept. The etcd database is small; the step store is what takes long to copy. |
+| Read the replica set from the seed's log | The set decides whose reports are needed before a seed is known, and it would need more of etcd's file formats. |
+| **A joint configuration, which each replica also stores in a file** | Chosen. Stable sets have 3 or 5 voters, and etcd's members still change one at a time. |
+
+## Design
+
+`ClusterConfiguration` is one versioned value in etcd. It lists the replicas that receive steps, the **voters**, and during a
+change the **joint voters**. The other replicas only copy. A change from the set V to W replaces one voter, adds two
+or removes two, in these versions:
+
+| Version | Voters | Joint voters | Written when |
+| --- | --- | --- | --- |
+| 1 | V | | The new replicas are listed, and start to copy. |
+| 2 | V | W | They have caught up. From here on, a step needs a majority of V and one of W. |
+| 3 | W | V | The new replicas, and a majority of both sets that stays, hold everything that was committed before version 2. etcd's members now move to W. |
+| 4 | W | | No member outside W is left, and at most one of W is missing. |
+
+To undo a change, exchange the two sets again or drop the joint voters. So there are three operations, and the
+command needs no state of its own.
+
+## Safety argument
+
+The fault model is the guard's: any crashes, pauses and partitions, and one damaged disk, which counts until its replica has rejoined.
+
+1. **A commit names its version.** The transaction that advances the head compares the version under which the
+   leader counted the acknowledgements. So does the transaction that registers an uploaded asset. Version 3 is written only
+   after a majority of W has verified its store against a revision at or after version 2. Every committed step is
+   therefore on a majority of the current voters.
+2. **Every Raft quorum contains a majority of the voters or of the joint voters.** Members change in this order: complete a
+   claimed removal; add the missing members that are in both sets; claim and remove one that is not a voter; add the other
+   voters; claim a replica's own replacement. A claim compares the version and the previous claim. An addition has no condition in etcd, so the
+   replica reads the version again afterward, and starts the member only if it is unchanged. A member that never starts only
+   enlarges the quorum.
+3. **Version k + 1 is written only after a majority of each set of version k has stored k in a file.** Files hold only committed versions. A replica stores
+   the latest version before it starts a member, so a rejoin repairs that file too.
+4. **A recovery under version k needs the reports of a majority plus one of each of its sets,** and is abandoned when any response, including
+   the confirmation, shows a later version. Consecutive versions share a set. If k + 2 had been written, two reporters would have stored k + 1, and
+   one of them is intact. So the log holds at most version k + 1.
+5. **Under k and k + 1, only the sets of k have had members.** An exchange keeps both sets, and a new joint set gets no member. By 2, the reporters
+   stop every quorum, and one intact reporter has each committed entry. The rest is the guard's argument.
+6. **The new generation's members are the voters of k,** which is valid under k + 1 too, even if a delayed transaction writes it later. If only a joint voter has the
+   latest log, it is one further member: a majority of n + 1 contains a majority of the n voters. It is then removed as in 2.
+7. **A new replica is not a damaged one.** A replica that finds itself listed without a vote and without a log records that, until its first member
+   serves. Its report counts as intact. Otherwise one lost disk during a change from 3 to 5 would block the recovery for good.
+
+A restarted replica answers for its store only after a linearizable read has shown that it is listed, and gets a member only as in 2.
+
+The limit is that of a rollback of all disks. A removed replica never rejoins, so damage to removed replicas adds up. If all
+replicas of an earlier set run again, and none of their disks knows a later version, they form a ledger that no current process contacts.
