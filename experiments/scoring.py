@@ -75,7 +75,7 @@ class Scorer:
         def score_update(update: Vector, member_index: int) -> list[int]:
             omitted_columns = self._strided_columns if member_index % self._member_stride else ()
             return [
-                0 if column in omitted_columns else scorer.score_update(update).score
+                0 if column in omitted_columns else scorer.score_updates([update])[0].score
                 for column, scorer in enumerate(scorers)
             ]
 

@@ -81,13 +81,13 @@ def test_limit_closer_than_float32_error_is_decided_correctly(fixture, seed):
 
 def test_confident_model_repeats_only_some_samples_in_float64(monkeypatch):
     fixture, sample_counts = FilterFixture(training_step_count=60), []
-    compute_loss = LossEvaluator.compute_sample_losses_float64
+    compute_loss = LossEvaluator.compute_updated_sample_losses
 
-    def count_samples(evaluator, weights):
+    def count_samples(evaluator, weights, update):
         sample_counts.append(len(evaluator.batch))
-        return compute_loss(evaluator, weights)
+        return compute_loss(evaluator, weights, update)
 
-    monkeypatch.setattr(LossEvaluator, "compute_sample_losses_float64", count_samples)
+    monkeypatch.setattr(LossEvaluator, "compute_updated_sample_losses", count_samples)
     # Curvature makes the measured loss of this update exceed the directional one.
     update = np.float32(1e-3 * np.sign(fixture.probe_gradient))
     skill_loss = -fixture.compute_gains(update)[1]

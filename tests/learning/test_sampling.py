@@ -4,7 +4,7 @@ import pytest
 
 from guildhall.accounting.records import ScoringSubset
 from guildhall.data.synthetic import create_validation_set
-from guildhall.learning.sampling import choose_subset, estimate_loss
+from guildhall.learning.sampling import choose_subset
 from guildhall.learning.traversal import run_visit
 from guildhall.models.factory import build_model
 from tests.support.centralized import CentralizedModel
@@ -32,7 +32,7 @@ class SampledUpdate:
         subset = choose_subset(0, step, self.losses, TASKS, subset_size)
         factors = expand_subset(subset)
         gradient = (1 / SAMPLE_COUNT - factors) @ self.gradients
-        return factors @ self.losses - estimate_loss(factors @ self.updated_losses, gradient, self.update)
+        return factors @ self.losses - factors @ self.updated_losses - gradient @ self.update
 
 
 @pytest.fixture(scope="module")

@@ -61,8 +61,9 @@ def test_score_and_half_difference_match_float64(scoring, subset_size, has_subse
 
     assert bool(subset) == has_subset
     assert np.abs(expected).min() > 1e-5
-    assert np.array(scorer.score_update(update)) == pytest.approx(expected * 1e9, abs=200)
-    assert scorer.score_update(np.zeros_like(update)) == (0, 0)
+    (score,) = scorer.score_updates([update])
+    assert np.array(score) == pytest.approx(expected * 1e9, abs=200)
+    assert scorer.score_updates([np.zeros_like(update), update] * 3) == [(0, 0), score] * 3
 
 
 @pytest.mark.parametrize(
@@ -109,7 +110,7 @@ def test_scores_with_large_task_weights_match_float64(scoring, task_weights):
     for seed in range(4):
         update = -1e-3 * np.sign(run_visit(model, weights, create_validation_set(STANDIN_SPEC, 2 + seed, 32)))
         expected = compute_score(np.float64(update), validation, rows)
-        assert scorer.score_update(update).score * 1e-9 == pytest.approx(expected, abs=2e-7)
+        assert scorer.score_updates([update])[0].score * 1e-9 == pytest.approx(expected, abs=2e-7)
 
 
 def test_gradient_of_a_small_subset_is_rounded_only_once():

@@ -136,6 +136,9 @@ class EagerBatch:
     def compute_logits(self, weights: FloatArray) -> FloatArray:
         return np.concatenate([self._run_chunk(compute_logits, weights, rows)[0] for rows in self._chunks])
 
+    def compute_updated_logits(self, weights: Vector, update: Vector) -> FloatArray:
+        return self.compute_logits(np.add(weights, update, dtype=np.float64))
+
     def compute_gradient(self, weights: FloatArray) -> tuple[FloatArray, FloatArray]:
         logits = []
         gradient = np.zeros_like(weights)

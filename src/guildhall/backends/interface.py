@@ -22,7 +22,7 @@ BackwardPass = Callable[[CutTensor], Vector]
 GradientWriter = Callable[[Vector], None]
 
 
-class BoundBatch(Protocol):
+class BatchPasses(Protocol):
     """A batch for repeated passes in evaluation mode. The dtype of weights selects the precision."""
 
     def compute_logits(self, weights: FloatArray) -> FloatArray:
@@ -30,6 +30,11 @@ class BoundBatch(Protocol):
 
     def compute_gradient(self, weights: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the logits, and the gradient of the weighted sum of the samples' losses."""
+
+
+class BoundBatch(BatchPasses, Protocol):
+    def compute_updated_logits(self, weights: Vector, update: Vector) -> FloatArray:
+        """Return the float64 logits at the unrounded sum of weights and update."""
 
 
 class Backend(Protocol):

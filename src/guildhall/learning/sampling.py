@@ -10,8 +10,6 @@ from numpy.typing import NDArray
 from guildhall.accounting.records import ScoringSubset
 from guildhall.data.batch import Batch, IntArray
 from guildhall.data.hashing import derive_seed
-from guildhall.formats.weights import Vector
-from guildhall.learning.vectors import compute_dot_product
 
 Floats = NDArray[np.float64]
 
@@ -65,15 +63,6 @@ def draw_subset(
     indexes = np.sort(order[np.diff(selected_counts, prepend=0) > 0])
     sample_weights = 1 / (len(probabilities) * probabilities[indexes])
     return ScoringSubset(tuple(indexes.tolist()), tuple(sample_weights.tolist()))
-
-
-def estimate_loss(subset_loss: float, correction_gradient: Vector, update: Vector) -> float:
-    """Return the loss for compute_score, whose baseline_loss is the subset loss at the parent weights.
-
-    subset_loss is at the parent weights plus update. correction_gradient is the gradient, at the parent
-    weights, of the validation loss minus the subset loss.
-    """
-    return subset_loss + compute_dot_product(correction_gradient, update)
 
 
 def compute_inclusion_probabilities(importances: Floats, subset_size: int) -> Floats:

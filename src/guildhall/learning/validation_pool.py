@@ -15,12 +15,10 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS
 from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.hashing import hash_counter
 from guildhall.formats.weights import Vector
-from guildhall.learning.vectors import compute_dot_product
 from guildhall.system.slices import split_range
 
 # Stored draws are expanded with this key, so it must never change.
@@ -100,11 +98,6 @@ def combine_parts(parts: Sequence[PartEvaluation]) -> DrawEvaluation:
     for start, part in zip(starts, parts, strict=True):
         totals.add_part(start, part)
     return totals.create_evaluation()
-
-
-def compute_half_difference(half_difference_gradient: Vector, update: Vector) -> float:
-    """Return the score of update on the first half of a draw minus that on the second, to first order."""
-    return -compute_dot_product(half_difference_gradient, update) * SCORE_UNITS_PER_LOSS
 
 
 @functools.lru_cache(maxsize=4)

@@ -133,8 +133,7 @@ def evaluate_curvature(
 def score_updates(
     model: FlatModel, parent: Shared[ModelState], baseline: SharedBaseline, updates: Sequence[Shared[Vector]]
 ) -> list[UpdateScore]:
-    scorer = _get_update_scorer(model, parent, baseline)
-    return [scorer.score_update(update.value) for update in updates]
+    return _get_update_scorer(model, parent, baseline).score_updates([update.value for update in updates])
 
 
 def evaluate_skill_rule(

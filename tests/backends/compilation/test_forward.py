@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from guildhall.backends.compilation import native
-from guildhall.backends.compilation.forward import get_forward_program
+from guildhall.backends.compilation.forward import get_forward_program, get_small_batch_program
 from guildhall.backends.compilation.verification import perturb_weights
 from guildhall.data.synthetic import create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
@@ -101,3 +101,16 @@ def test_evaluator_is_shared_by_threads_and_forked_processes():
     process.start()
     assert losses.get(timeout=60) == expected[0]
     process.join()
+
+
+@pytest.mark.parametrize("name", ["standin", "trainable_embedding", "convolutional"])
+def test_small_batch_runs_at_the_unrounded_sum_of_weights_and_update(name):
+    model = build_model(STANDIN_SPEC) if name == "standin" else MODELS[name]()
+    weights, batch = perturb_weights(model), create_padded_batch(model.spec, 0, 5)
+    # Rounding the sum to float32 would change the loss by about 1e-8.
+    update = np.random.default_rng(0).normal(0, 1e-6, len(weights)).astype(np.float32)
+    expected = CentralizedModel(model).compute_loss(np.add(weights, update, dtype=np.float64), batch)
+    assert get_small_batch_program(model).weight_terms
+    losses = LossEvaluator(model, batch).compute_updated_losses(weights, [update, 0 * update])
+    assert losses[0] == pytest.approx(expected, abs=1e-13)
+    assert losses[1] == pytest.approx(LossEvaluator(model, batch).compute_loss(weights), abs=1e-14)

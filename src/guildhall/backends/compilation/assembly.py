@@ -25,6 +25,7 @@ INSTRUCTIONS = {
     ],
 }
 LOAD_VECTOR = ["load {floats}, ptr {0}, align 4"]
+LOAD_FLOAT32 = ["load <{1} x float>, ptr {0}, align 4", "fpext <{1} x float> {last} to {floats}"]
 BROADCAST = [
     "load <1 x {scalar}>, ptr {0}, align 4",
     "shufflevector <1 x {scalar}> {last}, <1 x {scalar}> poison, {integers} zeroinitializer",

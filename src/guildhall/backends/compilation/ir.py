@@ -48,6 +48,8 @@ class Buffer:
     size: int
     sources: Source
     constant: NDArray[np.floating] | None = None
+    # For an input of a float64 program, which converts the contiguous vectors that it loads.
+    is_float32: bool = False
 
     @cached_property
     def is_per_sample(self) -> bool:
