@@ -62,9 +62,11 @@ def test_worker_with_cut_links_gives_way_to_the_healthy_one(name, roles, directi
         assert cluster.scheduler.run_until(has_complete_steps, 90)
 
 
-@pytest.mark.parametrize("remaining_agent_count", [0, 1])
-@pytest.mark.parametrize("standby_reaches_both_workers", [True, False])
-def test_leader_that_reaches_only_a_worker_without_most_agents_is_replaced(
+@pytest.mark.parametrize(
+    ("remaining_agent_count", "standby_reaches_both_workers"),
+    [(0, True), (1, True), (2, True), (0, False), (1, False)],
+)
+def test_leader_that_reaches_only_a_worker_without_some_agents_is_replaced(
     remaining_agent_count, standby_reaches_both_workers
 ):
     def cut_links(names, other_names):

@@ -24,6 +24,7 @@ from guildhall.transport.connection import (
     open_connection,
 )
 from guildhall.transport.routes import Router
+from guildhall.transport.slow_peers import SlowPeerDetector, probe_peers
 from guildhall.transport.tls import create_tls_context
 
 RECONNECT_DELAY_SECONDS = 0.1
@@ -40,13 +41,17 @@ class WorkerListener(Protocol):
 
 
 class WorkerConnections:
-    """Keeps pool and router current, and reports to listener while an epoch is running."""
+    """Keeps pool and router current, and reports to listener while an epoch is running.
+
+    A slow worker counts as disconnected. Its connection carries only probes until it has recovered.
+    """
 
     def __init__(self, config: OrchestratorConfig, tracker: ConfigurationTracker) -> None:
         self._tracker = tracker
         self.router = Router(tracker.configuration.workers)
         self._timeout_seconds = config.topology.failure_timeout_seconds
         self.pool = WorkerPool(self._timeout_seconds)
+        self.slow_peers = SlowPeerDetector(config.topology.round_trip_seconds)
         self.listener: WorkerListener | None = None
         self._context = create_tls_context(config.tls, is_server=False)
         self._congestion_detector = CongestionDetector(self._timeout_seconds)
@@ -57,6 +62,8 @@ class WorkerConnections:
             congestion_detector=self._congestion_detector,
         )
         self._connections: dict[str, Connection] = {}
+        # Of those, the ones that are not in pool.
+        self._avoided_names: set[str] = set()
 
     def send_messages(self, sends: Iterable[Send]) -> None:
         for send in sends:
@@ -74,6 +81,7 @@ class WorkerConnections:
         self._tracker.add_listener(lambda _: self._send_configuration(self._connections))
         tasks: dict[Endpoint, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as group:
+            group.create_task(self._probe_workers())
             while await has_changed.wait():
                 has_changed.clear()
                 workers = self._tracker.configuration.workers
@@ -96,6 +104,15 @@ class WorkerConnections:
         if self._tracker.configuration.version:
             self.send_messages([Send(tuple(names), UpdateConfiguration(self._tracker.configuration))])
 
+    async def _probe_workers(self) -> None:
+        def close_connections() -> None:
+            for name in sorted(self._avoided_names ^ (self._connections.keys() & self.slow_peers.slow_names)):
+                self.close_connection(
+                    name, "it has recovered" if name in self._avoided_names else "it is slow"
+                )
+
+        await probe_peers(self._connections, self.slow_peers, close_connections)
+
     async def _maintain_connection(self, endpoint: Endpoint) -> None:
         """Connect to the worker and reconnect after every failure, until cancelled."""
         logged_reason = None
@@ -104,12 +121,24 @@ class WorkerConnections:
                 connection = await open_connection(
                     endpoint, self._context, "worker", self._channel, self._timeout_seconds
                 )
-                reason = await self._receive_messages(endpoint.name, connection)
+                is_slow = endpoint.name in self.slow_peers.slow_names
+                serve = self._wait_for_recovery if is_slow else self._receive_messages
+                reason = await serve(endpoint.name, connection)
             except ConnectionClosedError as error:
                 reason = str(error)
             if reason != logged_reason:
                 logger.warning("%s", logged_reason := reason)
             await asyncio.sleep(RECONNECT_DELAY_SECONDS)
+
+    async def _wait_for_recovery(self, name: str, connection: Connection) -> str:
+        """Raises ConnectionClosedError when connection closes."""
+        self._connections[name] = connection
+        self._avoided_names.add(name)
+        try:
+            await connection.dispatch_messages(lambda _: None)
+        finally:
+            self._avoided_names.remove(name)
+            self._connections.pop(name).close()
 
     async def _receive_messages(self, name: str, connection: Connection) -> str:
         """Return the reason for which connection closed."""

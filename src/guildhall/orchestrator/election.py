@@ -7,6 +7,7 @@ import logging
 from collections.abc import Iterable
 
 from guildhall.ledger.training.leadership import Leader, LeaderStatus
+from guildhall.transport.slow_peers import Hold, SlowPeerDetector
 
 # An orchestrator that has yielded or reaches no worker waits this many failure timeouts before it takes
 # over, so that a better connected one is first.
@@ -108,6 +109,43 @@ class CutOffDetector:
     def _record_member_count(self, member_count: int) -> None:
         if member_count > self._max_member_count:
             self._max_member_count, self._backoff_factor = member_count, 1
+
+
+class ImpairmentDetector:
+    """Detects a live leader that is slower than this standby, or that lacks only workers which it reaches.
+
+    A congested worker or the leader's own load can impair whichever orchestrator leads, so each takeover
+    doubles the time until the next one.
+    """
+
+    def __init__(self, failure_timeout_seconds: float, slow_peers: SlowPeerDetector) -> None:
+        self._timeout_seconds = CUT_OFF_TIMEOUT_FACTOR * failure_timeout_seconds
+        self._slow_peers = slow_peers
+        self._hold = Hold()
+        # The leader's epoch, and since when it has lacked a worker in that epoch.
+        self._lack_start: tuple[int, float] | None = None
+
+    def observe_leader(self, leader: Leader, connected_names: Iterable[str], now: float) -> bool:
+        """Return whether to acquire the next epoch. connected_names are this standby's workers."""
+        status, names = leader.status, set(connected_names)
+        missing_names = sorted(names.difference(status.live_workers, status.slow_workers))
+        has_all_workers = names.union(self._slow_peers.slow_names).issuperset(status.live_workers)
+        # A model change, whose status has no workers, must keep its epoch.
+        if not (missing_names and has_all_workers and status.live_workers):
+            self._lack_start = None
+        elif not self._lack_start or self._lack_start[0] != leader.epoch:
+            self._lack_start = leader.epoch, now
+        is_lacking = self._lack_start is not None and now - self._lack_start[1] >= self._timeout_seconds
+        is_slow = has_all_workers and self._slow_peers.is_slower_than_self(status.delay_seconds)
+        if self._hold.is_active(now) or not (is_lacking or is_slow):
+            return False
+        logger.warning(
+            "taking over: the leader has delay_seconds=%.3f and lacks workers=%s",
+            status.delay_seconds,
+            missing_names,
+        )
+        self._hold.start_hold(now)
+        return True
 
 
 class IsolatedError(Exception):

@@ -14,7 +14,13 @@ from guildhall.ledger.keyspace.transactions import TransactionStore
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.training.leadership import EarlierReleaseError, Leadership, LeaderStatus
 from guildhall.orchestrator.connections import WorkerConnections
-from guildhall.orchestrator.election import CutOffDetector, Election, IsolatedError, OutageTimer
+from guildhall.orchestrator.election import (
+    CutOffDetector,
+    Election,
+    ImpairmentDetector,
+    IsolatedError,
+    OutageTimer,
+)
 from guildhall.orchestrator.epoch import Components, EpochRunner
 from guildhall.orchestrator.metrics import EPOCHS, IS_LEADER, STOPPED_MEMBERS, STOPPED_TASKS
 from guildhall.orchestrator.pacing import Pacer
@@ -52,6 +58,8 @@ class Orchestrator:
             draw_generator=draw_generator or random.SystemRandom(),
         )
         self._pool = self._components.connections.pool
+        self._slow_peers = self._components.connections.slow_peers
+        self._impairment_detector = ImpairmentDetector(self._timeout_seconds, self._slow_peers)
         self._runner: EpochRunner | None = None
 
     async def run(self) -> None:
@@ -77,7 +85,11 @@ class Orchestrator:
                     is_silent = self._election.observe_leader(
                         leader, request_time, now, has_workers=bool(names)
                     )
-                    if is_silent or self._cut_off_detector.observe_status(leader.status, names, now):
+                    if (
+                        is_silent
+                        or self._cut_off_detector.observe_status(leader.status, names, now)
+                        or self._impairment_detector.observe_leader(leader, names, now)
+                    ):
                         return await self._leadership.acquire_epoch(leader)
                 except EarlierReleaseError as error:
                     logger.warning("%s", error)
@@ -146,6 +158,8 @@ class Orchestrator:
             stopped_member_count=stopped_count,
             stopped_tasks=stopped_tasks,
             live_workers=tuple(sorted(self._pool.connected_names)),
+            slow_workers=tuple(sorted(self._slow_peers.slow_names)),
+            delay_seconds=self._slow_peers.get_own_delay(),
             agent_count=self._pool.count_agents(),
             ready_member_count=len(
                 frozenset[str]().union(*(status.ready_member_ids for status in self._pool.statuses.values()))

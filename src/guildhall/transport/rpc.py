@@ -98,6 +98,11 @@ class RpcClient:
         if self._connection:
             self._connection.send_message(Request(next(self._request_ids), request))
 
+    def send_probe(self, due_time: float, handle_reply: Callable[[float, float], None]) -> None:
+        """Call Connection.send_probe if the connection is open."""
+        if self._connection:
+            self._connection.send_probe(due_time, handle_reply)
+
     def close(self) -> None:
         """Close the connection. Pending calls raise ConnectionClosedError."""
         if self._connection_task:

@@ -18,6 +18,7 @@ from statistics import median_low
 from typing import NamedTuple, NoReturn
 
 from guildhall.transport.connection import Connection
+from guildhall.transport.rpc import RpcClient
 
 # Not a multiple of the usual periods of CPU quotas, so that the probes meet every phase.
 PROBE_INTERVAL_SECONDS = 0.187
@@ -126,7 +127,9 @@ class SlowPeerDetector:
 
 
 async def probe_peers(
-    connections: Mapping[str, Connection], detector: SlowPeerDetector, handle_change: Callable[[], None]
+    connections: Mapping[str, Connection | RpcClient],
+    detector: SlowPeerDetector,
+    handle_change: Callable[[], None],
 ) -> NoReturn:
     """Probe the current values of connections, and call handle_change when detector.slow_names changes."""
     loop = asyncio.get_running_loop()

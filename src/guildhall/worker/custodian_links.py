@@ -14,6 +14,7 @@ from guildhall.formats.wire.protocols import CUSTODIAN_PROTOCOL
 from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.protection.key_streams import create_seed
 from guildhall.transport.rpc import CONNECT_TIMEOUT_FACTOR, RpcClient
+from guildhall.transport.slow_peers import SlowPeerDetector, probe_peers
 from guildhall.transport.tls import create_tls_context
 
 T = TypeVar("T")
@@ -42,12 +43,13 @@ class _Link:
 class CustodianLinks:
     """on_change receives the session keys of the usable processes, in the order of the configuration.
 
-    It is also called when is_unreachable changes.
+    Slow processes come last. It is also called when is_unreachable changes.
     """
 
     def __init__(self, config: WorkerConfig, on_change: Callable[[tuple[SessionKey, ...]], None]) -> None:
         self._on_change = on_change
         self._links: list[_Link] = []
+        self._slow_peers = SlowPeerDetector(config.topology.round_trip_seconds)
         self._random_seeds: dict[int, bytes] = {}
         if custodian := config.custodian:
             # The service's own authority must not vouch for a custodian.
@@ -64,7 +66,9 @@ class CustodianLinks:
         return bool(self._links) and all(link.has_poll_failed for link in self._links)
 
     async def run(self) -> None:
-        await asyncio.gather(*map(self._poll_link, self._links))
+        clients = {link.client.endpoint.name: link.client for link in self._links}
+        probing = [probe_peers(clients, self._slow_peers, self._report_change)] if len(clients) > 1 else []
+        await asyncio.gather(*map(self._poll_link, self._links), *probing)
 
     def get_random_seed(self, step: int) -> bytes:
         if (index := step // STEPS_PER_RANDOM_SEED) not in self._random_seeds:
@@ -136,4 +140,5 @@ class CustodianLinks:
             self._report_change()
 
     def _report_change(self) -> None:
-        self._on_change(tuple(link.session_key for link in self._links if link.session_key))
+        links = sorted(self._links, key=lambda link: link.client.endpoint.name in self._slow_peers.slow_names)
+        self._on_change(tuple(link.session_key for link in links if link.session_key))

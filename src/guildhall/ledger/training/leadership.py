@@ -45,6 +45,9 @@ class LeaderStatus(Struct, frozen=True):
     small_group_count: int = 0
     stopped_member_count: int = 0
     stopped_tasks: tuple[str, ...] = ()
+    # See SlowPeerDetector. These workers are not in live_workers.
+    slow_workers: tuple[str, ...] = ()
+    delay_seconds: float = 0.0
 
 
 class Leader(Struct, frozen=True):

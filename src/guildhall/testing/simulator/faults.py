@@ -14,6 +14,8 @@ from guildhall.testing.simulator.network import Packet, Partition
 
 # Fault durations span the failure timeout, so some faults cause a failover and others end just before one.
 MAX_FAULT_SECONDS = 3.0
+# A slow process stays so for this many times as long, which spans the time that its detection takes.
+SLOW_DURATION_FACTOR = 3
 MAX_FAULTS_PER_PACKET = 3
 MAX_ROUND_TRIP_SECONDS = 0.6
 
@@ -72,6 +74,7 @@ class SharePhase(PacketKind):
 class Fault(enum.Enum):
     CRASH = enum.auto()
     PAUSE = enum.auto()
+    SLOW = enum.auto()
     PARTITION = enum.auto()
     ONE_WAY_PARTITION = enum.auto()
     BROKEN_LINK = enum.auto()
@@ -145,6 +148,7 @@ class FaultInjector:
             self._armed_pairs.remove((phase, fault))
             self.coverage[phase, fault] += 1
             seconds = self._random.uniform(0, MAX_FAULT_SECONDS)
+            seconds *= SLOW_DURATION_FACTOR if fault is Fault.SLOW else 1
             self._heal_time = max(self._heal_time, self._scheduler.now + seconds + 2 * packet.delay_seconds)
             logger.info(
                 "%s at %s from %s to %s, for %.3f s",
@@ -185,6 +189,9 @@ class FaultInjector:
                 logger.info("pausing %s", process.name)
                 process.pause_process()
                 self._scheduler.schedule_call(seconds, process.resume_process)
+            case Fault.SLOW:
+                logger.info("throttling %s", process.name)
+                process.throttle_process(seconds, self._random.uniform(0.1, 1), running_fraction=0.1)
             case Fault.PARTITION | Fault.ONE_WAY_PARTITION:
                 self._partition_host(host, seconds, direction_count=2 if fault is Fault.PARTITION else 1)
             case Fault.BROKEN_LINK:

@@ -1,0 +1,63 @@
+"""Processes are slow but alive. Times are virtual."""
+
+import pytest
+
+from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
+from guildhall.testing.simulator.loop import Scheduler
+
+SHAPE = ClusterShape(
+    worker_count=2,
+    nodes_per_member=1,
+    client_count=0,
+    max_latency_seconds=0.001,
+    max_scoring_seconds=0.02,
+    min_step_interval_seconds=0.4,
+)
+
+
+@pytest.fixture
+def cluster():
+    with simulate_cluster(Scheduler(seed=0), SHAPE) as cluster:
+        cluster.has_random_failures = False
+        cluster.scheduler.advance_time(6)
+        yield cluster
+
+
+def count_steps(cluster, duration_seconds):
+    version = cluster.checker.model_version
+    cluster.scheduler.advance_time(duration_seconds)
+    return cluster.checker.model_version - version
+
+
+@pytest.mark.parametrize("period_seconds", [0.1, 0.8])
+def test_slow_worker_is_avoided_until_it_recovers(cluster, period_seconds):
+    cluster.processes["worker-0"].throttle_process(25, period_seconds, running_fraction=0.1)
+    cluster.scheduler.advance_time(8)
+    epoch = cluster.get_leader().epoch
+
+    assert (step_count := count_steps(cluster, 16)) >= 35
+    assert {tuple(record.workers) for record in cluster.checker.records[-step_count:]} == {("worker-1",)}
+    assert cluster.get_leader().epoch == epoch
+    assert cluster.scheduler.run_until(lambda: len(cluster.checker.records[-1].workers) == 2, 20)
+
+
+@pytest.mark.parametrize("period_seconds", [0.1, 0.5])
+def test_slow_leader_is_replaced_once(cluster, period_seconds):
+    name = cluster.get_leader().name
+    cluster.processes[name].throttle_process(25, period_seconds, running_fraction=0.1)
+    cluster.scheduler.advance_time(8)
+    leader = cluster.get_leader()
+
+    assert leader.name != name
+    assert count_steps(cluster, 16) >= 35
+    assert cluster.get_leader().epoch == leader.epoch
+
+
+def test_nothing_is_replaced_if_every_process_is_slow(cluster):
+    epoch = cluster.get_leader().epoch
+    for name in cluster.list_hosts("worker") + cluster.list_hosts("orchestrator"):
+        period_seconds = cluster.scheduler.random.uniform(0.1, 0.2)
+        cluster.processes[name].throttle_process(30, period_seconds, running_fraction=0.2)
+
+    assert count_steps(cluster, 30)
+    assert cluster.get_leader().epoch == epoch
