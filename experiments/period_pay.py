@@ -21,10 +21,11 @@ from guildhall.accounting.entries import Entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import allocate_batch
-from guildhall.accounting.schedule import Integers, compute_max_periods
+from guildhall.accounting.schedule import Integers
 from guildhall.config import load_config
 from guildhall.data.sources import Dataset
 from guildhall.learning.sampling import Floats
+from guildhall.scheduling import planning
 from guildhall.system.runtime import configure_allocator
 from guildhall.testing.workload.spec import Workload
 
@@ -93,7 +94,7 @@ def run_training(
 def limit_periods(periods: Integers, policy: TrainingPolicy, quotas: Integers, step: int) -> Integers:
     """Return the periods that a cluster has reached in step, if its members need periods from step 0 on."""
     # A period doubles only in a step that it divides.
-    max_periods = compute_max_periods(policy, quotas).clip(max=max(1, step))
+    max_periods = planning.limit_periods(policy, quotas, step).clip(max=max(1, step))
     return np.asarray(np.minimum(periods, 1 << np.log2(max_periods).astype(np.int64)), np.int64)
 
 

@@ -5,9 +5,9 @@ import typer
 from experiments import period_pay
 from guildhall.accounting.entries import Status, create_entries
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.schedule import compute_max_periods
 from guildhall.formats.entries import get_periods
 from guildhall.scheduling.periods import choose_periods
+from guildhall.scheduling.planning import limit_periods
 from tests.support.docs import REPOSITORY_DIRECTORY
 
 WORKLOAD_FILE = REPOSITORY_DIRECTORY / "experiments/workloads/16-small-members.toml"
@@ -18,7 +18,7 @@ def test_period_grows_as_in_the_orchestrator():
     round_trip_seconds = np.array([5.0] + [0.0] * 399)
     policy = TrainingPolicy()
     for step in range(1, 600):
-        max_periods = compute_max_periods(policy, quotas)
+        max_periods = limit_periods(policy, quotas, step)
         periods = choose_periods(step, quotas, periods, round_trip_seconds, 0.1, max_periods)
         assert period_pay.limit_periods(np.full(400, 128), policy, quotas, step)[0] == periods[0]
     assert periods[0] > 1

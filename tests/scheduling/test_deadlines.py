@@ -1,13 +1,16 @@
 """A step closes without nodes that have stopped, and waits for those that are only queued or busy."""
 
 import math
+from itertools import pairwise
 
 import pytest
 
-from guildhall.accounting.entries import Reason
+from guildhall.accounting.entries import Reason, decode_entries
 from guildhall.formats.wire.agent_messages import Pong
 from guildhall.formats.wire.step_messages import ShardProgress, StepKey, WorkerStatus
 from guildhall.scheduling.deadlines import StepCloser, compute_grace_seconds
+from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
+from guildhall.testing.simulator.loop import Scheduler
 from tests.support.worker import WorkerHarness
 
 MEMBER_IDS = [f"member-{index}" for index in range(16)]
@@ -157,3 +160,31 @@ def test_steps_close_without_less_than_one_percent_of_their_visits():
     closer.record_step(0)
     assert closer.can_close_step(376, 3)
     assert compute_grace_seconds(0.1, 100) == math.inf
+
+
+@pytest.mark.parametrize(("protected_member_count", "expected_count"), [(0, 10), (6, 8)])
+def test_simulated_step_closes_without_a_paused_node(protected_member_count, expected_count):
+    """The simulator lets a step of five members close early. A timeout would take more than a second."""
+    shape = ClusterShape(
+        member_count=6,
+        protected_member_count=protected_member_count,
+        nodes_per_member=1,
+        target_batch_size=48,
+        client_count=0,
+    )
+    with simulate_cluster(Scheduler(seed=0), shape) as cluster:
+        cluster.has_random_failures = False
+        cluster.scheduler.advance_time(4)
+        first_step = cluster.checker.model_version
+        cluster.processes["member-0-node-0"].pause_process()
+        cluster.scheduler.advance_time(2)
+        cluster.processes["member-0-node-0"].resume_process()
+        cluster.scheduler.advance_time(3)
+
+    records = cluster.checker.records[first_step:]
+    assert max(later.timestamp - earlier.timestamp for earlier, later in pairwise(records)) < 0.7
+    entries = [decode_entries(record.entries) for record in records]
+    assert [each["reason"][0] for each in entries].count(Reason.LATE) == 1
+    assert not any(each["reason"][1:].any() for each in entries)
+    # A larger protected visit would raise the noise floor here.
+    assert entries[-1]["sample_count"].tolist() == [expected_count, 8, 8, 8, 8, 8]

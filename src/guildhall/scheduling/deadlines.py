@@ -149,7 +149,7 @@ class TimerSettings:
 
 def compute_grace_seconds(step_seconds: float, visit_count: int) -> float:
     """Return StartStep.grace_seconds."""
-    can_close_early = visit_count >= VISITS_PER_OVERDUE_VISIT
+    can_close_early = visit_count > VISITS_PER_OVERDUE_VISIT
     return GRACE_VISIT_COUNT * step_seconds / visit_count if can_close_early else math.inf
 
 

@@ -6,6 +6,7 @@ import numpy as np
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Reason
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.quotas import Allocation
 from guildhall.accounting.schedule import (
     compute_max_catch_up,
@@ -18,6 +19,9 @@ from guildhall.scheduling.periods import choose_periods
 
 # Stands in for the step's duration until one is measured. It only scales the periods that are kept.
 UNKNOWN_STEP_SECONDS = 1.0
+# A longer period is at most half of the model's steps so far. The first few dozen steps hold most of the
+# early credit and clip most updates, which underpays a large visit. See journal/period-pay.md.
+MAX_INITIAL_PERIOD = 4
 
 
 class SizeLimits(NamedTuple):
@@ -50,7 +54,7 @@ def plan_step(
     """backlogs are the samples of missed visits that no step has requested yet. No argument is changed."""
     indexes, base_quotas = allocation.member_indexes, np.fromiter(allocation.quotas.values(), np.int64)
     max_quotas, max_extended_quotas = limits.max_quotas[indexes], limits.max_extended_quotas[indexes]
-    max_periods = compute_max_periods(control.policy, base_quotas)
+    max_periods = limit_periods(control.policy, base_quotas, step - control.first_model_version)
     max_periods = max_periods.clip(max=(max_extended_quotas // base_quotas.clip(1)).clip(1))
     distances = estimate.estimate_distances(previous_periods)[indexes]
     inputs = base_quotas, previous_periods[indexes], distances, estimate.step_seconds or UNKNOWN_STEP_SECONDS
@@ -73,3 +77,7 @@ def plan_step(
     )
     counts = counts.clip(0) * (np.frombuffer(reasons, np.uint8) == Reason.NONE)
     return StepSchedule(periods, quotas + counts, counts, reasons, is_rotated)
+
+
+def limit_periods(policy: TrainingPolicy, quotas: Integers, model_step_count: int) -> Integers:
+    return compute_max_periods(policy, quotas).clip(max=max(MAX_INITIAL_PERIOD, model_step_count // 2))
