@@ -147,6 +147,11 @@ class Orchestrator:
     def _get_initial_warm_up(self) -> WarmUp | None:
         return None if self._pool.statuses else WarmUp("workers", 0, len(self._components.router.workers))
 
+    def _list_warming_workers(self) -> tuple[str, ...]:
+        pool = self._pool
+        warm_names = pool.statuses.keys() - (() if pool.warm_up.progress else pool.warm_up.warming_names)
+        return tuple(sorted(set(pool.connected_names) - warm_names))
+
     def _get_status(self, now: float) -> LeaderStatus:
         pause_reason = self._runner.get_pause_reason(now) if self._runner else None
         stopped_count, stopped_tasks = 0, tuple[str, ...]()
@@ -160,6 +165,7 @@ class Orchestrator:
             live_workers=tuple(sorted(self._pool.connected_names)),
             slow_workers=tuple(sorted(self._slow_peers.slow_names)),
             delay_seconds=self._slow_peers.get_own_delay(),
+            warming_workers=self._list_warming_workers(),
             agent_count=self._pool.count_agents(),
             ready_member_count=len(
                 frozenset[str]().union(*(status.ready_member_ids for status in self._pool.statuses.values()))

@@ -19,6 +19,7 @@ from guildhall.ledger.keyspace.configuration import (
 )
 from guildhall.ledger.keyspace.transactions import (
     Condition,
+    Delete,
     Get,
     Put,
     TransactionResult,
@@ -37,6 +38,8 @@ class LeaderStatus(Struct, frozen=True):
     """What the leader publishes with each heartbeat."""
 
     live_workers: tuple[str, ...] = ()
+    # Of those, the ones that do not train yet, although others do.
+    warming_workers: tuple[str, ...] = ()
     agent_count: int = 0
     # Unlike agent_count, this omits a node without data, and one that stopped answering.
     ready_member_count: int = 0
@@ -49,12 +52,15 @@ class LeaderStatus(Struct, frozen=True):
     slow_workers: tuple[str, ...] = ()
     delay_seconds: float = 0.0
 
+    def is_worker_ready(self, name: str) -> bool:
+        return name in self.live_workers and name not in self.warming_workers
+
 
 class Leader(Struct, frozen=True):
     """An observation of the leader. Two are equal only if no heartbeat or election lies between them."""
 
     epoch: int
-    # None before the first election.
+    # None before the first election, and after the leader has resigned.
     name: str | None = None
     heartbeat_revision: int = 0
     status: LeaderStatus = LeaderStatus()
@@ -137,6 +143,11 @@ class Leadership:
         self._track_configuration(result)
         if not result.succeeded:
             _verify_epoch(result, epoch)
+
+    async def resign(self) -> None:
+        """If this process leads, let a standby take over without waiting for a timeout."""
+        if (leader := await self.read_leader()).name == self._name:
+            await self._store.run_transaction([_create_fence(leader.epoch)], [Delete(keys.LEADER)])
 
     async def begin_step(self, epoch: int, step: int, after_sequence: int) -> tuple[int, tuple[Event, ...]]:
         """Mark step as begun. Return the pin: a revision, and all events after after_sequence up to it.
