@@ -35,6 +35,7 @@ from guildhall.custodian.core import CustodianCore
 from guildhall.custodian.jobs import CheckJob
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Example, encode_examples
+from guildhall.learning.update import compute_scale
 from guildhall.worker.release import ROW_LENGTH, SumRelease
 from guildhall.worker.shares import ShareCollector
 
@@ -130,9 +131,9 @@ def run_recorded_agent(config_path: Path) -> None:
         key = request.visit.identity
         recorder.save_record(key, f"visit-{request.member_index}", tokens=batch.tokens[batch.create_mask()])
         if request.member_index == 0:
-            recorder.save_record(
-                key, "model", weights=weights, scale=np.frombuffer(request.scale, np.float32)
-            )
+            model: Any = runner.models.find_model(request.model_digest)
+            scale = compute_scale(TrainingPolicy(epsilon=request.epsilon), model.second_moment)
+            recorder.save_record(key, "model", weights=weights, scale=scale)
         return compute_gradient(runner, request, weights, batch)
 
     mock.patch.object(ShareRunner, "_compute_gradient", record_visit).start()

@@ -5,20 +5,20 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.profiles import MaxSkillGain, MaxTotalSkillGain
+from guildhall.accounting.records import compute_sha256
 from guildhall.agent import probe_checks
-from guildhall.agent.probe_checks import ProbeChecker, ReceivedProbe
-from guildhall.agent.shares import ShareRunner
+from guildhall.agent.probe_checks import ProbeChecker, ReceivedProbe, describe_mismatch
 from guildhall.config import SyntheticSource
-from guildhall.data.batch import encode_batch
+from guildhall.data.batch import decode_batch
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.errors import ProfileRefusedError
-from guildhall.formats.wire.agent_messages import EvaluatedProbe
+from guildhall.formats.wire.agent_messages import InputsMissing, ShareReply
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.skill_baseline import evaluate_probe, merge_probe_results
 from guildhall.models.factory import build_model
-from tests.agent.test_shares import NOISE_KEY, create_request
+from guildhall.worker.share_requests import encode_probe
+from tests.agent import test_shares
 from tests.support.models import create_small_spec
-from tests.support.protection import CUSTODIAN_KEY
 
 LENIENT_RULE = MaxSkillGain("skill", 10)
 
@@ -41,19 +41,17 @@ def probe(model, dataset):
         evaluate_probe(LossEvaluator(model, batch[rows]), model.initial_weights)
         for rows in np.split(np.arange(64), [24])
     ]
-    result = merge_probe_results(parts)
-    return EvaluatedProbe(
-        encode_batch(batch), result.sample_losses.tobytes(), result.gradient.data, *result[2:]
-    )
+    return encode_probe(batch, merge_probe_results(parts), step=0, is_precise=False)
 
 
 def create_runner(model, dataset, directory, draw=1e9):
     checker = ProbeChecker(directory / "mismatch", draw_uniform=lambda: draw)
-    return ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY, probe_checker=checker)
+    return test_shares.create_runner(model, dataset, probe_checker=checker)
 
 
 def send_probe(runner, model, probe, rule=LENIENT_RULE, **fields):
-    return runner.run_request(replace(create_request(model, (rule,)), probes={"skill": probe}, **fields))
+    request = test_shares.create_request(model, (rule,), probes={"skill": compute_sha256(probe.samples)})
+    return runner.run_request(replace(request, **{"probes": {"skill": probe}} | fields))
 
 
 def lower_losses(probe, amount=1.0):
@@ -61,7 +59,7 @@ def lower_losses(probe, amount=1.0):
 
 
 def scale_gradient(probe, factor):
-    return replace(probe, gradient=(factor * np.asarray(probe.gradient)).data)
+    return replace(probe, gradient=replace(probe.gradient, level_size=factor * probe.gradient.level_size))
 
 
 @pytest.mark.parametrize(
@@ -71,7 +69,7 @@ def scale_gradient(probe, factor):
         lambda probe: lower_losses(probe, 1e-7),
         lambda probe: replace(probe, sample_losses=probe.sample_losses[:8]),
         lambda probe: scale_gradient(probe, 0),
-        lambda probe: scale_gradient(probe, 0.9999),
+        lambda probe: scale_gradient(probe, 0.99),
         lambda probe: replace(scale_gradient(probe, -1), gradient_error=float("nan")),
     ],
 )
@@ -98,6 +96,28 @@ def test_sampled_mismatch_makes_the_node_check_every_visit_after_a_restart_too(
             send_probe(checking_runner, model, lower_losses(probe))
 
 
+@pytest.mark.parametrize("is_aligned", [False, True])
+def test_small_errors_are_a_mismatch_only_if_they_follow_the_update(model, probe, is_aligned):
+    evaluator, weights = LossEvaluator(model, decode_batch(probe.samples)), model.initial_weights
+    result = evaluate_probe(evaluator, weights)
+    update, other = np.random.default_rng(0).normal(size=(2, len(weights))).astype(np.float32)
+    errors = np.sign(update if is_aligned else other) * np.float32(probe.gradient.level_size / 2)
+    result = result._replace(gradient=result.gradient + errors, gradient_error=probe.gradient_error)
+
+    assert (
+        bool(describe_mismatch(ReceivedProbe(0, "skill", evaluator, weights, result, update))) == is_aligned
+    )
+
+
+def test_samples_may_be_omitted_only_if_the_previous_request_had_them(model, dataset, probe, tmp_path):
+    runner = create_runner(model, dataset, tmp_path)
+    probes = {"skill": replace(probe, samples=b"")}
+
+    replies = [send_probe(runner, model, probe, probes=each) for each in (probes, {"skill": probe}, probes)]
+
+    assert list(map(type, replies)) == [InputsMissing, ShareReply, ShareReply]
+
+
 def test_impossible_total_is_refused(model, dataset, probe, tmp_path):
     with pytest.raises(ProfileRefusedError, match="skill_totals"):
         send_probe(create_runner(model, dataset, tmp_path), model, probe, skill_totals={"skill": -(10**12)})
@@ -115,7 +135,7 @@ def test_sample_takes_just_under_a_twentieth_of_the_cpu_time(
     monkeypatch.setattr(probe_checks, "describe_mismatch", describe_mismatch)
     checker = ProbeChecker(tmp_path / "mismatch", lambda: sum(seconds.values()), random.Random(0).random)
     probes = [
-        ReceivedProbe(0, "skill", LossEvaluator.__new__(LossEvaluator), None, None)
+        ReceivedProbe(0, "skill", LossEvaluator.__new__(LossEvaluator), None, None, None)
         for _ in range(probe_count)
     ]
     for _ in range(50_000):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from guildhall.accounting.enforced_profiles import ClaimedProfile
 from guildhall.accounting.profiles import MaxSkillGain, MaxUpdateNorm
 from guildhall.agent.shares import ShareRunner
+from guildhall.codecs.model_deltas import compute_digest
 from guildhall.codecs.shares import compute_step_unit
 from guildhall.config import SyntheticSource
 from guildhall.custodian.core import CustodianCore
@@ -15,6 +16,7 @@ from guildhall.custodian.jobs import expand_share
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.errors import PermissionDeniedError
 from guildhall.formats.wire import agent_messages as messages
+from guildhall.formats.wire.model_messages import ModelSnapshot
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.models import local_copies
 from guildhall.models.factory import build_model
@@ -35,20 +37,32 @@ def model():
 @pytest.fixture
 def runner(model):
     dataset = SyntheticDataset(SyntheticSource(seed=0, sample_count=10_000), model.spec)
-    return ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY)
+    return create_runner(model, dataset)
 
 
-def list_request_fields(model, rules=()):
+def create_snapshot(model, second_moment=1):
+    vectors = model.initial_weights, np.full(model.parameter_count, second_moment, np.float32)
+    return ModelSnapshot(compute_digest(*vectors), *(vector.data for vector in vectors))
+
+
+def create_runner(model, dataset, min_member_count=1, probe_checker=None):
+    runner = ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY, min_member_count, probe_checker)
+    runner.receive_model(create_snapshot(model))
+    return runner
+
+
+def list_request_fields(model, rules=(), probes=None):
     visit = messages.VisitKey(messages.VisitIdentity(1, 0), 0)
-    return visit, 0, 0, 0, 0, 8, ClaimedProfile(rules), model.initial_weights.data
+    return visit, 0, 0, 0, 0, 8, ClaimedProfile(rules, probes or {})
 
 
-def create_request(model, rules=(), authority=AUTHORITY):
+def create_request(model, rules=(), authority=AUTHORITY, probes=None):
     return messages.ShareRequest(
-        *list_request_fields(model, rules),
+        *list_request_fields(model, rules, probes),
         session_key=CustodianCore(authority.key).session_key,
         member_index=0,
-        scale=np.ones(model.parameter_count, np.float32).data,
+        model_digest=create_snapshot(model).digest,
+        epsilon=1e-6,
         learning_rate=0.003,
         batch_size=64,
         policy_learning_rate=0.003,
@@ -61,9 +75,13 @@ def create_request(model, rules=(), authority=AUTHORITY):
 
 
 def test_protected_node_answers_no_request_for_activations_or_gradients(model, runner):
-    fields = list_request_fields(model)
+    fields, weights = list_request_fields(model), model.initial_weights.data
     backward = messages.BackwardRequest(fields[0], memoryview(b""))
-    for request in messages.ForwardRequest(*fields), messages.LocalRequest(*fields), backward:
+    for request in (
+        messages.ForwardRequest(*fields, weights),
+        messages.LocalRequest(*fields, weights),
+        backward,
+    ):
         with pytest.raises(PermissionDeniedError, match="forbids answering"):
             runner.run_request(request)
 
@@ -74,7 +92,7 @@ def test_node_refuses_a_visit_that_would_repeat_too_many_of_its_rows(model, row_
     request = create_request(model)
     request = replace(request, sample_count=sample_count)
     with pytest.raises(PermissionDeniedError, match=f"this node has {row_count:,}"):
-        ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY).run_request(request)
+        create_runner(model, dataset).run_request(request)
 
 
 @pytest.mark.parametrize(
@@ -91,7 +109,7 @@ def test_local_copy_of_minilm_has_its_minimum(model, tmp_path, monkeypatch, weig
     )
     monkeypatch.setattr(model, "spec", spec)
     with pytest.raises(PermissionDeniedError, match=min_row_count):
-        ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY).run_request(create_request(model))
+        create_runner(model, dataset).run_request(create_request(model))
 
 
 @pytest.mark.parametrize(
@@ -102,11 +120,13 @@ def test_node_limits_its_update_to_a_fraction_of_the_floor_that_it_seals(
 ):
     dataset = SyntheticDataset(SyntheticSource(seed=0, sample_count=10_000), model.spec)
     runner, core = (
-        ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY, 5),
+        create_runner(model, dataset, 5),
         CustodianCore(AUTHORITY.key),
     )
-    scale = np.full(model.parameter_count, 1e6, np.float32).data
-    request = replace(create_request(model), session_key=core.session_key, scale=scale, clip_factor=1e9)
+    runner.receive_model(snapshot := create_snapshot(model, second_moment=0))
+    request = replace(
+        create_request(model), session_key=core.session_key, model_digest=snapshot.digest, clip_factor=1e9
+    )
     request = replace(request, sample_count=sample_count)
 
     reply = runner.run_request(request)
@@ -131,6 +151,19 @@ def test_rules_decide_on_the_update_with_noise_that_is_new_in_each_reply(model, 
     expected_norm = compute_noise_deviation(0.003, 64, 8, 0) * model.parameter_count**0.5
     assert first.measurement == pytest.approx(expected_norm, rel=0.1)
     assert first.noise_nonce != second.noise_nonce
+
+
+@pytest.mark.parametrize("damaged_name", [None, "weights", "second_moment"])
+def test_node_with_an_outdated_or_damaged_model_sends_no_share(model, runner, damaged_name):
+    request = create_request(model)
+    if damaged_name:
+        getattr(runner.models.find_model(request.model_digest), damaged_name).view(np.uint32)[7] ^= 1
+    else:
+        runner.receive_model(create_snapshot(model, second_moment=2))
+
+    assert runner.run_request(request) == messages.InputsMissing(request.visit)
+    runner.receive_model(create_snapshot(model))
+    assert isinstance(runner.run_request(request), messages.ShareReply)
 
 
 def test_protected_node_refuses_another_custodian(model, runner):

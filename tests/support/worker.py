@@ -16,7 +16,7 @@ from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Send
 from guildhall.worker.admission import AgentAdmission
-from guildhall.worker.attempts import LocalAttempt
+from guildhall.worker.attempts import LocalAttempt, ShareAttempt
 from guildhall.worker.core import WorkerCore
 from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.plan import StepPlan
@@ -175,6 +175,8 @@ class WorkerHarness:
                     reply = messages.ForwardReply(attempt.key, EMPTY, EMPTY, EMPTY, None)
                     if isinstance(attempt, LocalAttempt):
                         reply = messages.LocalReply(attempt.key, EMPTY, EMPTY, EMPTY, None, EMPTY)
+                    elif isinstance(attempt, ShareAttempt):
+                        reply = messages.ShareReply(attempt.key, attempt.sample_count, b"", (), EMPTY, b"")
                     self.send_reply(attempt.session.link, reply)
                 case Send(link, messages.BackwardRequest(visit)):
                     self.send_reply(link, messages.BackwardReply(visit, EMPTY))

@@ -1,8 +1,10 @@
 import pytest
 
 from guildhall.accounting.entries import Reason
+from guildhall.accounting.events import NodeDataChanged
 from guildhall.config import Disclosure
-from guildhall.formats.wire.agent_messages import Hello
+from guildhall.formats.wire.agent_messages import Hello, InputsMissing
+from guildhall.worker.visits import VISITS_PER_ORDER, SendModel
 from tests.support.worker import NODE_IDS, WorkerHarness
 
 
@@ -43,3 +45,44 @@ def test_member_uses_its_other_node_while_one_lacks_its_custodian():
     assert status.noisy_member_ids == {"clinic"}
     assert (status.protected_minimums, status.operator_minimums) == ({"archive": 4}, {"clinic": 1})
     assert {worker.run_step()["archive"].attempt.node.node_id for _ in range(40)} == {"second"}
+
+
+PROTECTED_PLAN = {"has_custodian": True, "protected_member_count": 1}
+
+
+@pytest.fixture
+def protected_worker():
+    worker = WorkerHarness(["archive"])
+    for node_id in NODE_IDS:
+        worker.append_change(NodeDataChanged("archive", node_id, 100, node_id))
+        hello = Hello("model", 100, node_id, disclosure=Disclosure.PROTECTED)
+        worker.connect_agent(node_id, "archive", node_id, f"archive-{node_id}", hello)
+    return worker
+
+
+def test_node_without_its_inputs_is_asked_once_more_and_then_replaced(protected_worker):
+    worker = protected_worker
+    worker.silent_links = set(NODE_IDS)
+    worker.start_step(**PROTECTED_PLAN)
+    [first] = worker.list_attempts("archive")
+    first.session.model_digests, first.session.probe_digests = ((1, 2),), frozenset("a")
+
+    worker.deliver_reply(first.session.link, InputsMissing(first.key))
+    assert worker.list_attempts("archive") == [first, first]
+    assert not first.session.model_digests + tuple(first.session.probe_digests)
+
+    worker.deliver_reply(first.session.link, InputsMissing(first.key))
+    assert worker.list_attempts("archive")[-1].node != first.node
+
+
+def test_model_is_sent_ahead_to_the_node_of_the_next_visit(protected_worker):
+    worker, node_ids = protected_worker, set()
+    member = worker.core.control.members["archive"]
+    worker.run_step(**PROTECTED_PLAN)
+    for _ in range(8 * VISITS_PER_ORDER):
+        [action] = worker.shard.prepare_visit(member, worker.step + 1, worker.now)
+        attempt = worker.run_step(**PROTECTED_PLAN)["archive"].attempt
+        assert action == SendModel(attempt.session)
+        node_ids.add(attempt.node.node_id)
+
+    assert node_ids == set(NODE_IDS)

@@ -17,7 +17,7 @@ import numpy as np
 from guildhall.errors import ProfileRefusedError
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.skill_baseline import ROUNDING_ERROR, ProbeResult
+from guildhall.learning.skill_baseline import MIN_NORM, ROUNDING_ERROR, ProbeResult
 from guildhall.system.durable_files import create_directory, write_file_atomically
 
 # The expected CPU time of the sampled checks, relative to the process's other CPU time.
@@ -31,13 +31,14 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class ReceivedProbe:
-    """result is the service's evaluation of evaluator's samples at weights."""
+    """result is the service's evaluation of evaluator's samples at weights, against which update passed."""
 
     step: int
     skill: str
     evaluator: LossEvaluator
     weights: Vector
     result: ProbeResult
+    update: Vector
 
 
 def describe_mismatch(probe: ReceivedProbe) -> str | None:
@@ -49,8 +50,12 @@ def describe_mismatch(probe: ReceivedProbe) -> str | None:
         result.sample_losses, losses, rtol=FLOAT64_TOLERANCE, atol=FLOAT64_TOLERANCE
     ):
         return f"{subject} has other sample losses than this node's, whose mean is {losses.mean():.9g}"
-    norm, error = np.linalg.norm(gradient), np.linalg.norm(result.gradient - gradient)
-    # A rule recomputes the gradient wherever gradient_error could change its verdict, so that may be large.
+    # gradient_error claims a bound on the product with a unit vector. A rule recomputes the gradient wherever
+    # that could change its verdict, so it may be large. The verdict relied on it for the update, and errors
+    # that were chosen to match the update would be small in each element.
+    norm, errors = np.linalg.norm(gradient), result.gradient - gradient
+    direction = probe.update / max(float(np.linalg.norm(probe.update.astype(np.float64))), MIN_NORM)
+    error = np.maximum(np.abs(errors).max(), abs(errors @ direction))
     if not error <= result.gradient_error + ROUNDING_ERROR * norm + FLOAT64_TOLERANCE:
         return f"{subject} has a gradient that is {error:.3g} from this node's, whose norm is {norm:.3g}"
     return None

@@ -44,7 +44,7 @@ class ProfileGuard:
             raise ProfileRefusedError("the rules contain deny_all")
         if isinstance(request, ShareRequest):
             for skill, probe in request.probes.items():
-                if compute_sha256(probe.samples) != claim.probes.get(skill):
+                if probe.samples and compute_sha256(probe.samples) != claim.probes.get(skill):
                     raise ProfileRefusedError(
                         f"the samples of {skill=} are not probe={claim.probes.get(skill)}"
                     )

@@ -25,6 +25,7 @@ from guildhall.formats.wire.agent_messages import (
     VisitFailed,
     VisitRequest,
 )
+from guildhall.formats.wire.model_messages import ModelUpdate
 from guildhall.formats.wire.step_messages import Message
 from guildhall.system.computation_runner import MAX_INLINE_SECONDS, ComputationRunner
 from guildhall.transport.agent_handshake import (
@@ -97,6 +98,8 @@ class AgentService:
                     self._follow_route(endpoint, request)
                 elif isinstance(request, Ping):
                     self._answer_ping(connection, request)
+                elif isinstance(request, ModelUpdate):
+                    self._runner.receive_model(request)
                 elif not self._answer_inline(connection, request):
                     arrival_time = _get_arrival_time(connection, request)
                     await self._request_limit.acquire()
@@ -114,10 +117,13 @@ class AgentService:
         self._send_reply(connection, ping, Pong(ping.send_time), time.monotonic())
 
     def _answer_inline(self, connection: Connection, request: Message) -> bool:
-        """Answer request if it is a short pass, and return whether it was.
+        """Answer request if it is a short pass or a ModelUpdate, and return whether it was.
 
         An agent wakes with cold caches, so creating and scheduling a task would take about 0.2 ms.
         """
+        if isinstance(request, ModelUpdate):
+            self._runner.receive_model(request)
+            return True
         if (
             not isinstance(request, VisitRequest)
             or self._threaded_request_count

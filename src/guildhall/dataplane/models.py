@@ -6,13 +6,23 @@ from typing import NamedTuple
 from guildhall.accounting.records import Head
 from guildhall.dataplane.arena import ExpiredHandleError, Shared
 from guildhall.formats.weights import Vector
+from guildhall.formats.wire.model_messages import MomentFactors
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.training.training_state import load_training_state
+
+
+class ModelStep(NamedTuple):
+    """What a ModelDelta needs to know about a step."""
+
+    unit: float
+    moment_factors: MomentFactors
 
 
 class ModelState(NamedTuple):
     weights: Vector
     second_moment: Vector
+    # The step that produced this version, if this epoch ran it and it applied an update.
+    step: ModelStep | None = None
 
 
 class ModelKey(NamedTuple):

@@ -11,6 +11,7 @@ from guildhall.accounting.noise_floor import count_floor_samples
 from guildhall.accounting.profiles import Rule, get_skill_names
 from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.client import Client
+from guildhall.codecs.probe_gradients import choose_level_size, compute_product_error
 from guildhall.codecs.visits import derive_weights_seed
 from guildhall.config import AgentConfig
 from guildhall.data.batch import Batch, decode_batch
@@ -165,6 +166,12 @@ class UpdateRecomputer:
 
         context = RuleContext(get_baseline, count_tasks(self._model.spec, batch.tasks), skill_totals)
         return evaluate_rules(update, rules, context)
+
+    def compute_directional_error(self, state: StepState, update: Vector, skill: str) -> float:
+        """Bound the error of a change that a protected node computed from skill's 8-bit gradient."""
+        result = evaluate_probe(self._get_evaluator(skill), state.parent_weights)
+        level_size = choose_level_size(result.gradient, result.gradient_norm, is_precise=False)
+        return compute_product_error(level_size, result.gradient_norm) * float(np.linalg.norm(update))
 
     def _read_samples(
         self,

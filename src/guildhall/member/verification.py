@@ -9,11 +9,12 @@ import numpy as np
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Status
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.noise_floor import SAMPLE_WEIGHT, compute_noise_terms
-from guildhall.accounting.profiles import DenyAll, Rules
+from guildhall.accounting.profiles import DenyAll, Rules, SkillRule
 from guildhall.client import Client
 from guildhall.config import AgentConfig
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import NotFoundError
+from guildhall.formats.entries import Codec
 from guildhall.formats.weights import Vector
 from guildhall.learning.verdict import Verdict
 from guildhall.member.checks import Check, create_check
@@ -99,9 +100,16 @@ def _check_update(
     if _check_verdict(entry, verdict).status != "ok":
         others = map(recompute_verdict, recomputer.list_other_roundings(state, update, rules))
         verdict = next((each for each in others if _check_verdict(entry, each).status == "ok"), verdict)
+    tolerance = MEASUREMENT_TOLERANCE
+    if (
+        state.codec == Codec.INT16_SHARES
+        and verdict.status == Status.VETOED
+        and isinstance(rule := rules[verdict.rule_index], SkillRule)
+    ):
+        tolerance += recomputer.compute_directional_error(state, update.values, rule.skill)
     checks = [
         Check("data", "ok", f"{len(batch)} samples of node_id={visit.node_id}, which is unchanged"),
-        _check_verdict(entry, verdict),
+        _check_verdict(entry, verdict, tolerance),
     ]
     if entry.status == "applied":
         checks.append(_check_fingerprint(entry, update, recomputer.manifest.seed, state.unit))
@@ -136,11 +144,13 @@ def _check_skill_gains(entry: Entry, verdict: Verdict) -> Check:
     return create_check("gains", is_close, detail)
 
 
-def _is_same_measurement(recorded: float, recomputed: float) -> bool:
-    return math.isclose(recorded, recomputed, rel_tol=RELATIVE_TOLERANCE, abs_tol=MEASUREMENT_TOLERANCE)
+def _is_same_measurement(
+    recorded: float, recomputed: float, tolerance: float = MEASUREMENT_TOLERANCE
+) -> bool:
+    return math.isclose(recorded, recomputed, rel_tol=RELATIVE_TOLERANCE, abs_tol=tolerance)
 
 
-def _check_verdict(entry: Entry, verdict: Verdict) -> Check:
+def _check_verdict(entry: Entry, verdict: Verdict, tolerance: float = MEASUREMENT_TOLERANCE) -> Check:
     recorded, recomputed = entry.status, verdict.status.name.lower()
     if entry.status == "vetoed":
         recorded += f" by {entry.reason} at rule_index={entry.rule_index}"
@@ -151,7 +161,7 @@ def _check_verdict(entry: Entry, verdict: Verdict) -> Check:
             "verdict", recorded == recomputed, f"recorded {recorded}; recomputed {recomputed}"
         )
     measurement = entry.measurement or 0.0
-    is_close = _is_same_measurement(measurement, verdict.measurement)
+    is_close = _is_same_measurement(measurement, verdict.measurement, tolerance)
     detail = f"{recorded}: recorded measurement={measurement:.6g}; recomputed {verdict.measurement:.6g}"
     return create_check("verdict", is_close, detail)
 

@@ -18,6 +18,7 @@ from guildhall.formats.wire.agent_messages import (
     Route,
     VisitRequest,
 )
+from guildhall.formats.wire.model_messages import ModelUpdate
 from guildhall.formats.wire.protocols import AGENT_PROTOCOL
 from guildhall.transport.connection import Channel, Connection, open_connection
 from guildhall.transport.tls import create_tls_context
@@ -56,7 +57,7 @@ async def connect_to_worker(
     return connection
 
 
-async def receive_request(connection: Connection) -> Route | VisitRequest | Ping:
+async def receive_request(connection: Connection) -> Route | VisitRequest | ModelUpdate | Ping:
     """Return the worker's next message. Raises PermissionDeniedError if rejected."""
     message: MessageToAgent = await connection.receive_message()
     if isinstance(message, Rejection):

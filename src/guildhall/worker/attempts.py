@@ -107,6 +107,7 @@ class ShareAttempt(_Attempt):
 
     reply_type: ClassVar[type[ProtectedReply]] = ProtectedReply
     reply: ProtectedReply = field(init=False)
+    is_repeated: bool = False
 
 
 Attempt = SplitAttempt | LocalAttempt | ShareAttempt

@@ -11,14 +11,20 @@ import numpy as np
 
 from guildhall.accounting.profiles import get_skill_names
 from guildhall.accounting.records import compute_sha256
+from guildhall.codecs.shares import compute_step_unit
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective, CountedSum
 from guildhall.dataplane.host import HostGroup
-from guildhall.dataplane.models import ModelState
+from guildhall.dataplane.models import ModelState, ModelStep
 from guildhall.formats.weights import Vector, encode_weights
 from guildhall.formats.wire.step_messages import HostResult
 from guildhall.learning.label_products import StepRates, compute_label_direction
-from guildhall.learning.update import MomentTransition, advance_second_moment, compute_scale
+from guildhall.learning.update import (
+    MomentTransition,
+    advance_second_moment,
+    compute_moment_factors,
+    compute_scale,
+)
 from guildhall.models.factory import BUILT_IN_FACTORIES
 from guildhall.scoring.evaluations import HostEvaluations
 from guildhall.scoring.jobs import SharedBaseline
@@ -105,7 +111,9 @@ class HostCoordinator:
             counts.applied_weight,
         )
         second_moment = advance_second_moment(parent.second_moment, parent.weights, weights, transition)
-        self._host.broadcast_value(plan.step + 1, MODEL, ModelState(weights, second_moment))
+        unit = compute_step_unit(plan.message.learning_rate, plan.batch_size)
+        step = ModelStep(unit, compute_moment_factors(transition)) if counts.sample_count else None
+        self._host.broadcast_value(plan.step + 1, MODEL, ModelState(weights, second_moment, step))
 
     async def describe_result(
         self, plan: StepPlan, parent: Shared[ModelState], model: Shared[ModelState], shared: SharedBaseline

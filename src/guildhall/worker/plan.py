@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from guildhall.accounting.control import ControlState, Member
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll
+from guildhall.accounting.schedule import find_reason_without_visit
 from guildhall.formats.wire.step_messages import StartStep
 from guildhall.learning.verdict import Verdict
 
@@ -27,6 +28,12 @@ class StepPlan:
 
     def filter_visited_members(self, members: Iterable[Member]) -> Iterator[Member]:
         return (member for member in members if not self.message.reasons[member.index])
+
+    def expects_next_visit(self, member: Member) -> bool:
+        """Return whether the next step visits member, if its period and its profile stay the same."""
+        period = 1 << self.message.period_exponents[member.index]
+        has_slow_nodes = self.message.reasons[member.index] == Reason.SLOW_NODES
+        return not find_reason_without_visit(self.control, member, self.step + 1, period, has_slow_nodes)
 
     def find_verdict_without_visit(self, member: Member) -> Verdict | None:
         """Return the member's verdict if the step does not visit it; see accounting.schedule."""

@@ -8,6 +8,7 @@ from guildhall.accounting.control import ControlState, Node
 from guildhall.accounting.events import NodeDataChanged
 from guildhall.config import Disclosure
 from guildhall.formats.wire.agent_messages import Hello, Ping
+from guildhall.formats.wire.model_messages import ModelDigest
 from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.ledger.control.lost_certificates import is_lost_certificate
 from guildhall.scheduling.durations import MAX_ROUND_TRIP_SECONDS
@@ -37,6 +38,11 @@ class AgentSession:
     missed_step: float = -math.inf
     failure_time: float = 0.0
     consecutive_timeout_count: int = 0
+    # Of a ping that Visit.prepare_node has sent for the node's next attempt.
+    early_ping_time: float | None = None
+    # What a protected node keeps from this session's messages, unless another worker has visited it since.
+    model_digests: tuple[ModelDigest, ...] = ()
+    probe_digests: frozenset[str] = frozenset()
     # Extends its timers, because the leader measures a longer route only in a visit that completes.
     distance_seconds: float = 0.0
     # What the worker's status says about it, and from when that follows has_failed.

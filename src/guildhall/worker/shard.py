@@ -5,6 +5,7 @@ results, the handlers and record_verdict until is_complete, finish_step, and adv
 steps the handlers do nothing, because no visit outlives its step.
 """
 
+import dataclasses
 import functools
 import math
 from collections.abc import Sequence
@@ -13,7 +14,7 @@ from dataclasses import dataclass
 from guildhall.accounting.control import Member
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.skill_totals import MemberTotals, advance_member_totals
-from guildhall.formats.wire.agent_messages import VisitReply
+from guildhall.formats.wire.agent_messages import VisitIdentity, VisitReply
 from guildhall.formats.wire.step_messages import MemberState, ShardProgress, StepKey
 from guildhall.learning.verdict import Verdict
 from guildhall.scheduling.deadlines import TAIL_DIVISOR, StepProgress, Timers, TimerSettings
@@ -128,13 +129,16 @@ class Shard:
         self._progress.start_time = min(self._progress.start_time, now)
         request = create_visit_request(self._plan, member)
         self._fallback_limiter.drain_buckets(self._plan.control, member, request.quota)
-        has_capacity = functools.partial(self._fallback_limiter.has_capacity, member)
-        cursors = self._cursors[member.member_id]
-        visit = Visit(
-            request, self._compute_timers(request), self._progress, self._sessions, cursors, has_capacity
-        )
+        visit = self._create_visit(request)
         self._running_visits[member.member_id] = visit
         return self._advance_visit(visit, visit.start_visit(now), now)
+
+    def prepare_visit(self, member: Member, step: int, now: float) -> list[VisitAction]:
+        """Send the parent model to the node that member's visit is likely to use in step."""
+        request = create_visit_request(self._plan, member)
+        identity = VisitIdentity(request.identity.epoch, step)
+        visit = self._create_visit(dataclasses.replace(request, identity=identity))
+        return visit.prepare_node(now, starts_soon=step == self._plan.step)
 
     def finish_step(self) -> list[Decision]:
         """Return the decisions in member index order."""
@@ -197,6 +201,13 @@ class Shard:
                 self._skill_totals[member.member_id] = advance_member_totals(
                     totals, member.profile.rules, gains
                 )
+
+    def _create_visit(self, request: VisitRequest) -> Visit:
+        has_capacity = functools.partial(self._fallback_limiter.has_capacity, request.member)
+        cursors = self._cursors[request.member.member_id]
+        return Visit(
+            request, self._compute_timers(request), self._progress, self._sessions, cursors, has_capacity
+        )
 
     def _compute_timers(self, request: VisitRequest) -> Timers:
         is_local = request.prefers_local_visit or request.requires_local_visit

@@ -6,11 +6,10 @@ import logging
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from guildhall.accounting.control import ControlState
-from guildhall.backends.selection import get_backend
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective
 from guildhall.dataplane.host import HostGroup
@@ -32,6 +31,7 @@ from guildhall.worker.collection import GradientCollector
 from guildhall.worker.coordination import BASELINE, MODEL, PROBE, SHARD_SUM, HostCoordinator, ShardSum
 from guildhall.worker.custodian_links import CustodianLinks
 from guildhall.worker.fallback import FallbackLimiter
+from guildhall.worker.model_frames import ModelFrames
 from guildhall.worker.noise_exchange import NoiseExchange
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.plan import StepPlan
@@ -55,6 +55,7 @@ class Components:
     fallback_limiter: FallbackLimiter
     peers: PeerNetwork
     models: ModelStore
+    model_frames: ModelFrames = field(default_factory=ModelFrames)
     scoring: ScoringService
     passes: VisitPasses
     runner: ComputationRunner
@@ -184,10 +185,8 @@ class EpochTrainer:
             shares = ShareCollector(plan, services, start_baseline())
             if coordinator:
                 self._start_task(shares.send_basis())
-            members = map(plan.control.members.__getitem__, self.shard.member_ids)
-            backend = get_backend(components.scoring.model).description
-            share_requests = ShareRequests(plan, parent.value, backend)
-            await share_requests.load_probes(plan.filter_visited_members(members), receive_probe)
+            components.model_frames.set_model(ModelKey(self._epoch, plan.step), parent)
+            share_requests = ShareRequests(plan, components.model_frames, components.scoring, receive_probe)
         updates = ShardUpdates(plan, parent.value, evaluator.evaluate_rules, components.passes, shares)
         self._collector = GradientCollector(
             self.shard,

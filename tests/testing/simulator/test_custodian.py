@@ -32,6 +32,7 @@ def test_seeds_with_protected_members_keep_every_guarantee():
     occurrences = sum((result.occurrences for result in results), Counter())
     for occurrence in Occurrence.CUSTODIAN_NOISE, Occurrence.SERVICE_NOISE, Occurrence.UNMET_MEMBER_COUNT:
         assert occurrences[occurrence]
+    assert occurrences[Occurrence.MODEL_DELTA] > occurrences[Occurrence.INPUTS_MISSING] > 0
 
 
 @pytest.mark.parametrize(("seed", "phase"), list(enumerate(SharePhase)))

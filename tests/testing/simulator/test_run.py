@@ -17,6 +17,7 @@ from tests.support.commands import run_guildhall
 SEEDS_PER_TEST = 70
 # These seeds have no nodes with noise. test_custodian.py requires each of these from the seeds that do.
 NOISE_OCCURRENCES = {Occurrence.CUSTODIAN_NOISE, Occurrence.SERVICE_NOISE, Occurrence.UNMET_MEMBER_COUNT}
+NOISE_OCCURRENCES |= {Occurrence.MODEL_DELTA, Occurrence.INPUTS_MISSING}
 
 
 @pytest.mark.parametrize("first_seed", [0, SEEDS_PER_TEST])

@@ -4,7 +4,7 @@ A visit is one of three kinds. Its first request can also be answered by EmptyRe
 
     split:      ForwardRequest, ForwardReply, BackwardRequest, BackwardReply
     local:      LocalRequest, LocalReply
-    protected:  ShareRequest, and ShareReply or VetoReply
+    protected:  ShareRequest, and ShareReply, VetoReply or InputsMissing; see also model_messages
 
 No message names a member or node: the worker takes both from the agent's certificate.
 """
@@ -19,6 +19,7 @@ from guildhall.accounting.manifest import ReferenceOutput, VisitCodec
 from guildhall.accounting.profiles import MAX_RULE_COUNT
 from guildhall.config import Disclosure, Endpoint, MemberCount, Region
 from guildhall.formats.entries import NOISE_NONCE_BYTES
+from guildhall.formats.wire.model_messages import ModelDigest, ModelUpdate, ProbeGradient
 from guildhall.formats.wire.step_messages import Message, SessionKey
 
 # An agent and a worker must have the same version, which MESSAGE_RELEASE introduced. Every field that is
@@ -172,6 +173,12 @@ class VisitFailed(Message, frozen=True):
     is_refusal: bool = False
 
 
+class InputsMissing(Message, frozen=True):
+    """The node has no intact copy of the ShareRequest's model, or lacks the samples of one of its probes."""
+
+    visit: VisitKey
+
+
 class Pong(Message, frozen=True):
     send_time: Seconds
 
@@ -222,10 +229,11 @@ class LocalRequest(FirstRequest, frozen=True):
 class EvaluatedProbe(Struct, frozen=True):
     """A skill's encoded samples, and their ProbeResult at the request's weights."""
 
+    # Empty if the node's previous ShareRequest had the same probe.
     samples: bytes
     # Of float64.
     sample_losses: bytes
-    gradient: memoryview
+    gradient: ProbeGradient
     gradient_norm: float
     gradient_error: float
     logit_error: float
@@ -234,14 +242,14 @@ class EvaluatedProbe(Struct, frozen=True):
 class ShareRequest(FirstRequest, frozen=True):
     """All that the node needs to build its update and to evaluate the pinned rules."""
 
-    weights: memoryview
+    model_digest: ModelDigest
     session_key: SessionKey
     member_index: int
-    scale: memoryview
     learning_rate: float
     batch_size: int
     policy_learning_rate: float
     clip_factor: float
+    epsilon: float
     discount: int
     skill_totals: dict[str, int]
     # By skill. One is missing if its evaluation failed.
@@ -264,6 +272,15 @@ class Ping(Message, frozen=True):
 
 
 VisitRequest = ForwardRequest | BackwardRequest | LocalRequest | ShareRequest
-VisitReply = ForwardReply | BackwardReply | LocalReply | ShareReply | VetoReply | EmptyReply | VisitFailed
+VisitReply = (
+    ForwardReply
+    | BackwardReply
+    | LocalReply
+    | ShareReply
+    | VetoReply
+    | EmptyReply
+    | InputsMissing
+    | VisitFailed
+)
 MessageFromAgent = Hello | VisitReply | Pong
-MessageToAgent = Route | Rejection | VisitRequest | Ping
+MessageToAgent = Route | Rejection | VisitRequest | ModelUpdate | Ping

@@ -3,6 +3,7 @@
 import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -13,6 +14,8 @@ from guildhall.config import Disclosure, Endpoint
 from guildhall.data.batch import Batch, Indexes
 from guildhall.errors import NotFoundError
 from guildhall.formats.wire import agent_messages as messages
+from guildhall.formats.wire.model_messages import ModelDelta, ModelSnapshot, ModelUpdate
+from guildhall.formats.wire.step_messages import Message
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.backend import get_flat_model
 from guildhall.testing.simulator.custodian import CUSTODIAN_KEY
@@ -27,6 +30,7 @@ MAX_COMPUTATION_SECONDS = 0.05
 # A slow computation causes hedging, but ends before the timeout.
 SLOW_COMPUTATION_PROBABILITY = 0.03
 MAX_SLOW_COMPUTATION_SECONDS = 0.6
+MODEL_DAMAGE_PROBABILITY = 0.03
 
 
 @dataclass
@@ -40,9 +44,10 @@ class _NodeDataset:
 
 
 class SimulatedAgent:
-    """check_request receives each FirstRequest.
+    """check_request receives each message of a visit, and each ModelUpdate.
 
-    Some computations are slow while has_random_failures holds, and get_extra_seconds is added to each.
+    While has_random_failures holds, some computations are slow, and some copies of the model get damaged.
+    get_extra_seconds is added to each computation.
     """
 
     def __init__(
@@ -51,9 +56,7 @@ class SimulatedAgent:
         node_index: int,
         workers: Sequence[Endpoint],
         context: ssl.SSLContext,
-        check_request: Callable[
-            [messages.ForwardRequest | messages.LocalRequest | messages.ShareRequest], None
-        ],
+        check_request: Callable[[Message], None],
         has_random_failures: Callable[[], bool],
         get_extra_seconds: Callable[[], float],
     ) -> None:
@@ -96,11 +99,21 @@ class SimulatedAgent:
                     self.connector.set_route(endpoint, workers)
                 case messages.Ping(send_time):
                     connection.send_message(messages.Pong(send_time))
+                case ModelSnapshot() | ModelDelta():
+                    self._receive_model(request)
                 case _:
                     delay_seconds = self._draw_computation_seconds() + self._get_extra_seconds()
                     self._process.call_later(
                         delay_seconds, self._answer_request, connection, request, delay_seconds
                     )
+
+    def _receive_model(self, update: ModelUpdate) -> None:
+        self._check_request(update)
+        self._runner.receive_model(update)
+        is_damaged = self._has_random_failures() and self._random.random() < MODEL_DAMAGE_PROBABILITY
+        if is_damaged and (copy := cast(ShareRunner, self._runner).models.find_model(update.digest)):
+            vector = self._random.choice([copy.weights, copy.second_moment])
+            vector[self._random.randrange(len(vector))] *= 2
 
     def _draw_computation_seconds(self) -> float:
         is_slow = self._has_random_failures() and self._random.random() < SLOW_COMPUTATION_PROBABILITY
@@ -113,12 +126,12 @@ class SimulatedAgent:
         request: messages.VisitRequest,
         busy_seconds: float,
     ) -> None:
-        if isinstance(request, messages.FirstRequest):
-            self._check_request(request)
+        self._check_request(request)
         try:
             reply: messages.VisitReply = self._runner.run_request(request)
         except NotFoundError:
             reply = messages.VisitFailed(request.visit)
         if isinstance(reply, messages.FirstReply):
             reply = replace(reply, busy_seconds=busy_seconds)
+        self._check_request(reply)
         connection.send_message(reply)

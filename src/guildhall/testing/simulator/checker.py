@@ -14,7 +14,14 @@ from guildhall.accounting.records import Head, StepPayload, StepRecord, compute_
 from guildhall.accounting.settlement import Settlement
 from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.agent_messages import ForwardRequest, LocalRequest, ShareRequest
+from guildhall.formats.wire.agent_messages import (
+    FirstRequest,
+    ForwardRequest,
+    InputsMissing,
+    LocalRequest,
+)
+from guildhall.formats.wire.model_messages import ModelDelta, ModelSnapshot
+from guildhall.formats.wire.step_messages import Message
 from guildhall.ledger.keyspace import keys
 from guildhall.testing.checks.reference_weights import ReferenceStep, compute_reference_weights
 from guildhall.testing.memory_store import MemoryStore
@@ -76,11 +83,19 @@ class SafetyChecker:
         # The first bytes of its 8-bit encoding.
         self._shared_models.add((abs(weights[:FEATURE_COUNT]).max() / np.float32(126.5)).tobytes())
 
-    def check_request(self, request: ForwardRequest | LocalRequest | ShareRequest) -> None:
+    def check_request(self, message: Message) -> None:
         """Anything but a model, such as the content of a reused slot, could be another member's update."""
-        is_rounded = not isinstance(request, ShareRequest) and request.codec == "int8"
-        if request.weights.tobytes()[: 4 if is_rounded else 4 * FEATURE_COUNT] not in self._shared_models:
-            raise ViolationError(f"node_index={request.node_index} received weights that are not a model's")
+        if isinstance(message, ForwardRequest | LocalRequest | ModelSnapshot):
+            is_rounded = not isinstance(message, ModelSnapshot) and message.codec == "int8"
+            if message.weights.tobytes()[: 4 if is_rounded else 4 * FEATURE_COUNT] not in self._shared_models:
+                raise ViolationError(f"a {type(message).__name__} has weights that are not a model's")
+        if isinstance(message, FirstRequest):
+            self._count_request(message)
+        elif isinstance(message, ModelDelta | InputsMissing):
+            is_delta = isinstance(message, ModelDelta)
+            self.occurrences[Occurrence.MODEL_DELTA if is_delta else Occurrence.INPUTS_MISSING] += 1
+
+    def _count_request(self, request: FirstRequest) -> None:
         is_split = isinstance(request, ForwardRequest)
         self.occurrences[Occurrence.SPLIT_VISIT if is_split else Occurrence.LOCAL_VISIT] += 1
         epoch = request.visit.identity.epoch

@@ -9,6 +9,8 @@ class Occurrence(enum.Enum):
     SPLIT_VISIT = enum.auto()
     # A node computed a range of samples that an earlier epoch had requested too.
     RANGE_OF_ABORTED_STEP = enum.auto()
+    MODEL_DELTA = enum.auto()
+    INPUTS_MISSING = enum.auto()
     # The others concern committed entries.
     VISIT_WITH_PERIOD = enum.auto()
     VISIT_WITH_PERIOD_ABOVE_TWO = enum.auto()

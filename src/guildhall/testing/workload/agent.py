@@ -3,11 +3,13 @@
 import asyncio
 from collections.abc import Callable
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 from msgspec.structs import replace
 
 from guildhall.agent.main import run_agent
+from guildhall.agent.shares import ShareRunner
 from guildhall.config import AgentConfig, load_config
 from guildhall.formats.wire.agent_messages import (
     BackwardReply,
@@ -15,6 +17,7 @@ from guildhall.formats.wire.agent_messages import (
     LocalReply,
     ShareReply,
 )
+from guildhall.formats.wire.model_messages import ModelUpdate
 from guildhall.formats.wire.step_messages import Message
 from guildhall.testing.faults.hooks import Breakpoint, HookState, install_clock_hook, register_process
 from guildhall.testing.recording.history import read_clock
@@ -35,6 +38,16 @@ class ReplyFaults:
         self._cohort = workload.get_member_cohorts()[member_id]
         self._link = AgentLink(workload, member_id, node_id)
         self._schedule = StragglerSchedule(workload, node_id)
+
+    def install_model_downloads(self) -> None:
+        """Make each ModelUpdate that this process receives occupy the link."""
+        receive_model = ShareRunner.receive_model
+
+        def download_model(runner: ShareRunner, update: ModelUpdate) -> None:
+            receive_model(runner, update)
+            self._link.receive_message(update, read_clock())
+
+        mock.patch.object(ShareRunner, "receive_model", download_model).start()
 
     def intercept_reply(
         self, request: Message, reply: Message, send_message: Callable[[Message], None]
@@ -94,4 +107,6 @@ def run_workload_agent(config_path: Path) -> None:
         install_clock_hook(state)
     counters = open_link_counters(host_directory, config.name)
     install_byte_counting(counters)
-    run_agent(config_path, ReplyFaults(workload, config.name, state, counters).intercept_reply)
+    faults = ReplyFaults(workload, config.name, state, counters)
+    faults.install_model_downloads()
+    run_agent(config_path, faults.intercept_reply)

@@ -26,6 +26,8 @@ def count_encoded_bytes(message: msgspec.Struct) -> int:
         elif isinstance(value, msgspec.Struct):
             fields = {name: remove_large_buffers(getattr(value, name)) for name in value.__struct_fields__}
             return msgspec.structs.replace(value, **fields)
+        elif isinstance(value, tuple):
+            return tuple(map(remove_large_buffers, value))
         elif isinstance(value, dict):
             return {key: remove_large_buffers(item) for key, item in value.items()}
         return value
@@ -73,6 +75,10 @@ class AgentLink:
         end_time = self._upload.transmit_message(reply, self._download.transmit_message(request, now))
         jitter_seconds = self._jitter_seconds * self._jitter_generator.expovariate(1.0)
         return end_time - now + self.latency_seconds + jitter_seconds
+
+    def receive_message(self, message: msgspec.Struct, now: float) -> None:
+        """Occupy the download with a message that has no reply. A later request waits behind it."""
+        self._download.transmit_message(message, now)
 
     def compute_mean_delay(self, byte_count: int) -> float:
         """Return the mean seconds that the idle link adds to an exchange of byte_count in each direction."""

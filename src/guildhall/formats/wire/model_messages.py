@@ -1,0 +1,54 @@
+"""What a worker sends a protected node about a model version. Nothing answers a ModelUpdate.
+
+A node keeps the model that its latest ModelUpdate produced, and the base of that update. A ShareRequest names
+one of them by its ModelDigest.
+"""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from guildhall.formats.wire.step_messages import Message
+
+# The checksums of the weights and of the second moment.
+ModelDigest = tuple[int, int]
+# See codecs.byte_planes.
+BytePlanes = Annotated[tuple[memoryview, ...], Meta(min_length=4, max_length=4)]
+
+
+class MomentFactors(Struct, frozen=True, array_like=True):
+    """With the weights before and after a step, these determine the next second moment."""
+
+    learning_rate: float
+    epsilon: float
+    decay: float
+    rate: float
+    max_moment: float
+
+
+class ModelSnapshot(Message, frozen=True):
+    digest: ModelDigest
+    weights: memoryview
+    second_moment: memoryview
+
+
+class ModelDelta(Message, frozen=True):
+    """One step, bit for bit; see codecs.model_deltas."""
+
+    digest: ModelDigest
+    base_digest: ModelDigest
+    unit: float
+    unit_counts: BytePlanes
+    corrections: BytePlanes
+    moment_factors: MomentFactors
+
+
+class ProbeGradient(Struct, frozen=True, array_like=True):
+    """See codecs.probe_gradients."""
+
+    levels: BytePlanes
+    level_size: float
+    dither_seed: Annotated[int, Meta(ge=0, lt=1 << 32)]
+
+
+ModelUpdate = ModelSnapshot | ModelDelta
