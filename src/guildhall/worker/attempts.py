@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any, ClassVar
 
+from msgspec import Struct
+
 from guildhall.accounting.control import Member, Node
 from guildhall.accounting.enforced_profiles import ClaimedProfile
 from guildhall.accounting.manifest import VisitCodec
@@ -21,8 +23,7 @@ from guildhall.formats.wire.agent_messages import (
 from guildhall.worker.sessions import AgentSession
 
 
-@dataclass(frozen=True, slots=True)
-class VisitRequest:
+class VisitRequest(Struct, frozen=True):
     """What all attempts of a visit ask for. member has the profile that the step pinned."""
 
     identity: VisitIdentity

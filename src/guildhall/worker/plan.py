@@ -1,5 +1,6 @@
 """A step's plan as a worker uses it."""
 
+import functools
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
@@ -8,6 +9,7 @@ from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.schedule import find_reason_without_visit
 from guildhall.formats.wire.step_messages import StartStep
+from guildhall.learning.planner import derive_permutation_seed
 from guildhall.learning.verdict import Verdict
 
 
@@ -25,6 +27,14 @@ class StepPlan:
     @property
     def batch_size(self) -> int:
         return self.message.batch_size
+
+    @functools.cached_property
+    def permutation_seed(self) -> int:
+        return derive_permutation_seed(self.control.manifest.seed, self.message.key.epoch)
+
+    @functools.cached_property
+    def has_masked_task(self) -> bool:
+        return self.control.manifest.model.has_masked_task
 
     def filter_visited_members(self, members: Iterable[Member]) -> Iterator[Member]:
         return (member for member in members if not self.message.reasons[member.index])

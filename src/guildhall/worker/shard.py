@@ -22,7 +22,7 @@ from guildhall.worker.attempts import Attempt, VisitRequest
 from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import AgentSession, SessionRegistry
-from guildhall.worker.visits import Visit, VisitAction, create_visit_request
+from guildhall.worker.visits import NodeOrders, Visit, VisitAction, create_visit_request
 
 
 @dataclass(slots=True)
@@ -57,6 +57,7 @@ class Shard:
         self._sessions = sessions
         self._timer_settings = timer_settings
         self._fallback_limiter = fallback_limiter
+        self._node_orders = NodeOrders()
         # The state that a member's entries advance, by member_id.
         self._cursors: dict[str, dict[int, int]] = {}
         self._skill_totals: dict[str, MemberTotals] = {}
@@ -206,7 +207,13 @@ class Shard:
         has_capacity = functools.partial(self._fallback_limiter.has_capacity, request.member)
         cursors = self._cursors[request.member.member_id]
         return Visit(
-            request, self._compute_timers(request), self._progress, self._sessions, cursors, has_capacity
+            request,
+            self._compute_timers(request),
+            self._progress,
+            self._sessions,
+            self._node_orders,
+            cursors,
+            has_capacity,
         )
 
     def _compute_timers(self, request: VisitRequest) -> Timers:
