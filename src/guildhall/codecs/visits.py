@@ -3,13 +3,16 @@
 import bisect
 import itertools
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from guildhall.accounting.manifest import VisitCodec
 from guildhall.codecs.float32 import Float32Codec
 from guildhall.codecs.int8 import Int8Codec
 from guildhall.data.hashing import derive_seed
+
+# Sending, decoding and running a trunk of about this size takes as much CPU time as a second round trip.
+MAX_NEARBY_TRUNK_PARAMETERS = 1 << 17
 
 VectorCodec = Float32Codec | Int8Codec
 
@@ -31,6 +34,12 @@ def create_parameter_codecs(
         "float32": ParameterCodecs(Float32Codec(encoder_size), Float32Codec(sum(lengths))),
         "int8": ParameterCodecs(Int8Codec(encoder_lengths), Int8Codec(lengths)),
     }
+
+
+def prefers_local_visits(shapes: Mapping[str, tuple[int, ...]], codec: VisitCodec) -> bool:
+    """Return whether even a nearby node should receive the trunk's weights, and answer in one round trip."""
+    trunk_size = sum(math.prod(shape) for name, shape in shapes.items() if name.startswith("trunk"))
+    return codec == "int8" and trunk_size <= MAX_NEARBY_TRUNK_PARAMETERS
 
 
 def derive_weights_seed(manifest_seed: int, step: int) -> int:

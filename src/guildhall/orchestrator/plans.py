@@ -9,6 +9,7 @@ from guildhall.accounting.discounts import compute_discounts, compute_norm_disco
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.schedule import MAX_STEP_QUOTA, Integers
 from guildhall.accounting.validation_draw import create_draw
+from guildhall.codecs.visits import prefers_local_visits
 from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
 from guildhall.learning.update import get_learning_rate
 from guildhall.orchestrator.membership import Membership
@@ -19,8 +20,8 @@ from guildhall.protection.planning import plan_noise
 from guildhall.scheduling.deadlines import compute_grace_seconds
 from guildhall.scheduling.planning import plan_step
 
-# A local visit saves a round trip but moves more bytes. It is used from this round trip on, if that is also
-# this fraction of a step.
+# A local visit saves a round trip but moves more bytes. With a large trunk or in float32, it is used from
+# this round trip on, if that is also this fraction of a step.
 MIN_LOCAL_SECONDS = 0.025
 MIN_LOCAL_STEP_FRACTION = 0.2
 
@@ -75,6 +76,7 @@ class Planner:
         noise = plan_noise(nodes, is_visited & (quotas > 0))
         min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
         is_local = (estimate.round_trip_seconds >= min_local_seconds) | (periods > 1)
+        is_local |= prefers_local_visits(control.manifest.parameter_shapes, control.policy.visit_codec)
         norm_discounts = {}
         if noise.session_key:
             is_local |= nodes.has_share_node

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import Change
-from guildhall.accounting.manifest import ScoringMethod
+from guildhall.accounting.manifest import ScoringMethod, VisitCodec
 from guildhall.accounting.pay_rules import SettlementRule
 from guildhall.config import (
     CustodianAddresses,
@@ -88,6 +88,8 @@ class ClusterShape:
     min_steps_in_flight: int = 1
     target_batch_size: int = 12
     scoring: ScoringMethod = "direct"
+    # With "int8", every visit is local unless its node cannot run the trunk.
+    visit_codec: VisitCodec = "float32"
     has_pay_rules: bool = False
     # Without pay rules, it is always "monthly".
     settlement_rule: SettlementRule = "smoothed"
@@ -160,6 +162,7 @@ class SimulatedCluster:
         genesis = model.create_genesis(
             shape.get_node_ids(),
             scoring=shape.scoring,
+            visit_codec=shape.visit_codec,
             pay_rules=pay_rules if shape.has_pay_rules else None,
             target_batch_size=shape.target_batch_size,
             small_member_count=shape.small_member_count,

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting import events
-from guildhall.accounting.manifest import Manifest, ModelSpec, ScoringMethod, Task, TrainingPolicy
+from guildhall.accounting.manifest import Manifest, ModelSpec, ScoringMethod, Task, TrainingPolicy, VisitCodec
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.records import StepPayload, compute_sha256
 from guildhall.data.batch import Batch, encode_batch
@@ -75,6 +75,7 @@ def create_genesis(
     node_ids_by_member: Mapping[str, Sequence[str]],
     *,
     scoring: ScoringMethod = "direct",
+    visit_codec: VisitCodec = "float32",
     pay_rules: PayRules | None = None,
     target_batch_size: int = 12,
     small_member_count: int = 0,
@@ -96,6 +97,7 @@ def create_genesis(
         validation_draw_size=12,
         max_validation_draw_size=24,
         scoring=scoring,
+        visit_codec=visit_codec,
         scoring_subset_size=6,
         learning_rate=0.02,
         decay_start_step=20,

@@ -130,6 +130,7 @@ def draw_shape(seed: int) -> ClusterShape:
         has_long_absence=generator.random() < LONG_ABSENCE_PROBABILITY,
         has_convergence_pause=generator.random() < CONVERGENCE_PAUSE_PROBABILITY,
         has_peer_faults=generator.random() < PEER_FAULT_PROBABILITY,
+        visit_codec=generator.choice(("int8", "int8", "float32")),
     )
 
 
