@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from guildhall.agent.main import run_agent
 from guildhall.codecs.shares import round_with_noise, subtract_mask
 from guildhall.custodian.core import CustodianCore
-from guildhall.formats.wire.agent_messages import ShareReply
+from guildhall.formats.wire.agent_messages import ShareReply, VetoReply
 from guildhall.formats.wire.custodian_messages import (
     Basis,
     CheckShares,
@@ -32,7 +32,7 @@ CORRUPTIONS = (
     lambda reply: replace(reply, share=reply.share[1:]),
     lambda reply: replace(reply, share=(np.frombuffer(reply.share, np.int16) ^ (1 << 14)).data),
     lambda reply: replace(reply, sealed_seed=reply.sealed_seed[::-1]),
-    lambda reply: replace(reply, rule_index=7, measurement=1.0),
+    lambda reply: VetoReply(reply.visit, reply.row_count, reply.noise_nonce, 7, 1.0),
     lambda reply: replace(reply, skill_gains=(1,)),
     lambda reply: replace(reply, share=memoryview(bytes(1 << 22))),
 )
