@@ -9,6 +9,8 @@ from collections.abc import Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from guildhall.accounting.control import ControlState
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective
@@ -166,6 +168,9 @@ class EpochTrainer:
 
     async def _run_step(self, plan: StepPlan, parent: Shared[ModelState]) -> Shared[ModelState]:
         """Return the model that the step produces. Its scores follow in another task."""
+        if (key := plan.message.session_key) and not self._components.custodians.is_usable(key):
+            # The plan precedes the custodian's failure. Visits would only delay the first step on a standby.
+            plan = StepPlan(replace(plan.message, has_custodian=False), plan.control)
         if assignment := self._assignments.pop(plan.step, None):
             self.shard.assign_members(assignment.members)
             self._host_member_ids = assignment.host_member_ids
