@@ -5,11 +5,12 @@ results, the handlers and record_verdict until is_complete, finish_step, and adv
 steps the handlers do nothing, because no visit outlives its step.
 """
 
-import dataclasses
 import functools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from guildhall.accounting.control import Member
 from guildhall.accounting.entries import Reason, Status
@@ -138,7 +139,7 @@ class Shard:
         """Send the parent model to the node that member's visit is likely to use in step."""
         request = create_visit_request(self._plan, member)
         identity = VisitIdentity(request.identity.epoch, step)
-        visit = self._create_visit(dataclasses.replace(request, identity=identity))
+        visit = self._create_visit(replace(request, identity=identity))
         return visit.prepare_node(now, starts_soon=step == self._plan.step)
 
     def finish_step(self) -> list[Decision]:
