@@ -144,7 +144,7 @@ async def probe_peers(
         for name, connection in connections.items():
             connection.send_probe(due_time, functools.partial(record_reply, name))
         previous_names = detector.slow_names
-        detector.update_peers(time.process_time(), loop.time())
+        detector.update_peers(time.thread_time(), loop.time())
         if detector.slow_names != previous_names:
             handle_change()
 

@@ -51,7 +51,11 @@ def virtualize_environment(scheduler: Scheduler) -> Iterator[None]:
 
     with (
         patch.multiple(
-            time, time=lambda: scheduler.now, monotonic=lambda: scheduler.now, process_time=_get_cpu_seconds
+            time,
+            time=lambda: scheduler.now,
+            monotonic=lambda: scheduler.now,
+            process_time=_get_cpu_seconds,
+            thread_time=_get_cpu_seconds,
         ),
         patch.multiple(
             ComputationRunner,
