@@ -70,6 +70,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | Entry | Subject |
 | --- | --- |
 | [Step timeline](step-timeline.md) | Where the time of a protected step on internet links goes, beside its limit |
+| [Model deltas](model-deltas.md) | What a protected node receives: exact deltas, dithered probe gradients, and sending them ahead |
+| [Visit types](visit-types.md) | One type for each kind of visit, and one function that builds an update |
 | [Baseline](baseline.md) | The unoptimized system's rate and CPU profile, beside Flower |
 | [Scoring compiler](scoring-compiler.md) | Compiling the validation loss, one sample per SIMD lane |
 | [Probes on many hosts](probe-exchange.md) | One owner per probe, 16-bit gradients with an error bound, and why float32 probes lost |

@@ -24,6 +24,10 @@ A probe that is new to the process is checked before the reply. That measures th
 
 After a mismatch the node writes a file, and checks every visit before it replies. Stopping for good would be no safer, and one bit error would then need an administrator.
 
+The gradient arrives [rounded](model-deltas.md), with a claimed bound on its product with a unit vector. The check tests that bound for every coordinate axis and for the update that passed.
+It first compared the norm of the error with the bound, which no rounded gradient satisfies: the 16-bit gradients that hosts exchange would have counted as a lie.
+A test of the elements alone would let a service choose errors below one level that follow the expected update, and those add up over all parameters.
+
 ## What it does not check
 
 - A node cannot recompute a total. It does not learn which of its updates were applied, or what its member's other nodes sent. Counting all that it sent as applied would veto updates that the rule allows.

@@ -1,0 +1,58 @@
+# What a protected node receives
+
+## Problem
+
+A protected visit downloaded the weights and the optimizer's `scale` in float32, which is 1,127 KB for the stand-in, and 572 KB for each skill. A worker built, encoded and encrypted each request in turn, and only after
+all probes were evaluated. In [the trace](step-timeline.md) half of the requests left after 143 ms, and a cable link needed another 136 ms for one.
+The node evaluates its member's rules, so it needs the exact weights, and the 8-bit weights of a consenting visit are no option.
+
+## The weights
+
+Every noisy update of a step is a multiple of one unit, and their sum has a deviation of about 1,000 units. Its entropy is 12 bits, or 211 KB, which is the roofline.
+
+| Encoding of one step | KB | Why not, or why |
+| --- | --- | --- |
+| `int16` units, with a list of outliers | 282 | Needs a second format for a step that also applied other updates |
+| A fixed number of bit planes, with outliers | 229, calculated | The same, and more code |
+| Byte planes of the units, compressed by Zstandard | 212 | Chosen |
+| The same in a step whose sum is on no grid | 400 | Four more planes hold the difference between the bits of the weight and of the prediction. They are empty otherwise. |
+
+So one format is exact for any two models, and the unit only decides its size. Encoding takes 0.8 ms per step and worker, and decoding 0.3 ms with warm caches and 1.0 ms in a cluster.
+`zstandard` is a new dependency. PyArrow has the same codec, but importing it costs each agent 5 MiB of private memory and starts threads before the fork.
+
+The second moment follows from two consecutive weights and five numbers, in correctly rounded operations, so the node derives it in the same pass. Sending a rounded `scale` instead would need no state,
+but it would add 141 KB to each visit and change the optimizer.
+
+## Which copy a node has
+
+A model is named by a checksum of its weights and second moment, not by its version. So a copy stays valid in a new epoch, after a step without updates and after a restore, with no rule for any of them.
+The node verifies the checksum before every use (0.26 ms with cold caches). Without that check, 7 of 8 simulator seeds committed a wrong update, because the simulator damages 3% of the copies.
+
+The worker remembers for each session what it has sent, and the node keeps the result and the base of its last delta. That belief is wrong only if another worker has visited the node, or a copy is damaged.
+The node then answers `InputsMissing`, and the worker repeats the request once with the whole model. An acknowledgement of each delta would have cost a message and a wake-up per visit.
+
+| Situation | The node receives | On the step's critical path |
+| --- | --- | --- |
+| Visited in the previous step, also if vetoed or late | One delta | Its part that outlasts the probes' evaluation |
+| A period of up to 4, or a few missed steps | Each delta; all but the last one step ahead | The same |
+| A longer period, or the change of node after 16 visits | The whole model one step ahead, and one delta | The same |
+| A new epoch that aborted at most one step that the node has seen | Nothing, or one delta | The same |
+| A hedge, a new session, or a move to another worker | The whole model | All of it |
+
+Keeping a second node current would remove the hedge's transfer, but doubles the deltas for an event that concerns about 1% of the visits.
+
+A link-bound visit starts with a ping, whose missing answer triggers an early hedge. Behind the model, that ping would be late by the transfer, so it now precedes the model.
+
+## Probe gradients
+
+A rule needs only the gradient's product with the update. That is about `norm / 375` for the stand-in, because the update is mostly noise, so a worst-case bound on an 8-bit rounding would exceed it in every visit.
+The bound has to be probabilistic. Within the bound the node computes the float64 gradient, which takes 15 to 38 ms.
+
+| Encoding | KB | Bound, in deviations of the product | Fallbacks, calculated |
+| --- | --- | --- | --- |
+| 8 bits with a scale per block, stochastic rounding | 150 | 0.1 | 8% |
+| The same with subtractive dither | 150 | 0.06 | 4.5% |
+| One level for the whole vector, subtractive dither, byte planes | 147 | 0.017 | 1.4% |
+
+Measured gradients have a mean magnitude of half their root mean square and elements of 37 to 69 times that, so an entropy coder gains more than scales per block. Subtracting the dither makes the error uniform,
+which lowers the bound for a probability of 1e-18 from 4.6 levels to 2.65. If a probe's pass is long for the model's size, as with MiniLM, the level is 256 times finer and the gradient has about 14 bits.
