@@ -305,6 +305,19 @@ def test_pending_policy_of_a_release_does_not_pause_on_convergence(format_versio
     assert change.policy.pause_on_convergence == is_pause_expected
 
 
+@pytest.mark.parametrize("release", [RELEASE_0_4], ids=str, indirect=True)
+def test_released_policies_stay_lossless(directory, records):
+    header = next(read_export(directory / "ledger.export"))
+    snapshot = StepStore(directory / "backup").read_latest_snapshot()
+    for events in header.pending_events, [event for record in records.values() for event in record.events]:
+        policies = [event.change.policy for event in events if hasattr(event.change, "policy")]
+        assert (
+            {policy.visit_codec for policy in policies}
+            == {snapshot.control.policy.visit_codec}
+            == {"float32"}
+        )
+
+
 def test_policy_migration_lists_every_added_and_removed_field():
     released_fields = set(RELEASE_0_1.expected["policy"])
     current_fields = set(TrainingPolicy.__struct_fields__)

@@ -7,7 +7,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
 
+import msgspec
+
 from guildhall.errors import IntegrityError, InvalidInputError
+from guildhall.formats.migrations import migrate_policy
 from guildhall.formats.versions import EXPORT_FORMAT
 
 FORMAT_LINE = b"guildhall export %d\n" % EXPORT_FORMAT.version
@@ -39,15 +42,28 @@ def read_export_bodies(path: Path) -> Iterator[bytes]:
             raise InvalidInputError(
                 f"{path} is not an export: its first line is not {FORMAT_LINE.decode()!r}"
             )
-        EXPORT_FORMAT.check_version(int(line[1]), path)
+        EXPORT_FORMAT.check_version(version := int(line[1]), path)
+        needs_migration = version < EXPORT_FORMAT.version
         while length := _LENGTH.unpack(_read_exactly(file, _LENGTH.size))[0]:
             if length > MAX_BODY_BYTES:
                 raise IntegrityError(f"{path} is damaged: frame length={length} at offset={file.tell()}")
             data = _read_exactly(file, length)
             digest.update(data)
-            yield data
+            yield _migrate_header(data, version, path) if needs_migration else data
+            needs_migration = False
         if _read_exactly(file, digest.digest_size) != digest.digest() or file.read(1):
             raise IntegrityError(f"{path} is damaged: its contents do not match its SHA-256 digest")
+
+
+def _migrate_header(data: bytes, version: int, path: Path) -> bytes:
+    """The first body has the pending events."""
+    try:
+        header = msgspec.msgpack.decode(data)
+        for event in header.get("pending_events") or ():
+            migrate_policy(event["change"], version)
+    except (ValueError, LookupError, TypeError, AttributeError, msgspec.DecodeError) as error:
+        raise IntegrityError(f"{path} is damaged in frame_index=0: {error}") from error
+    return msgspec.msgpack.encode(header)
 
 
 def _read_exactly(file: BinaryIO, byte_count: int) -> bytes:
