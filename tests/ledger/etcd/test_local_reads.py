@@ -13,7 +13,8 @@ from guildhall.ledger.etcd.local_reads import LocalReadClient
 from guildhall.ledger.etcd.membership import CLAIM_KEY
 from guildhall.ledger.keyspace.configuration import refresh_configuration
 from guildhall.ledger.keyspace.transactions import Get, Put
-from tests.support.etcd import COUNTER_KEY, retry_until_available, with_etcd_cluster
+from tests.support.coroutines import run_async
+from tests.support.etcd import COUNTER_KEY, EtcdCluster, retry_until_available, with_etcd_cluster
 
 
 @with_etcd_cluster()
@@ -137,3 +138,25 @@ async def test_reads_do_not_accumulate_at_a_paused_member(cluster):
             for _ in range(10):
                 await retry_until_available(lambda: client.run_transaction([], [Get(COUNTER_KEY)]))
         assert len(stalled_reads) == 1
+
+
+@run_async
+async def test_concurrent_reads_all_leave_a_member_that_is_cut_off(tmp_path):
+    """The second read is still waiting for its hedge when the first one has finished through the log."""
+    cluster = EtcdCluster(tmp_path)
+    client = LocalReadClient(cluster.topology, cluster.tls)
+
+    async def stall_read(*_):
+        await asyncio.Future()
+
+    with (
+        patch.object(client, "_read_all_members", stall_read),
+        patch.object(EtcdClient, "run_transaction", return_value="logged"),
+    ):
+        client._min_delay_seconds = 0.01
+        first_read = asyncio.create_task(client.run_transaction([], [Get(COUNTER_KEY)]))
+        await asyncio.sleep(0)
+        client._min_delay_seconds = 0.3
+        async with asyncio.timeout(20):
+            assert await client.run_transaction([], [Get(COUNTER_KEY)]) == await first_read == "logged"
+    await client.close()

@@ -23,6 +23,8 @@ MIN_ANSWER_TIMEOUT_SECONDS = 0.04
 ANSWER_ROUND_TRIP_COUNT = 4
 # A candidate has lost if it does not lead this long, plus two transactions, after all members saw its term.
 MIN_CAMPAIGN_TIMEOUT_SECONDS = 0.08
+# In units of Topology.failure_timeout_seconds. A slow member needs several of its stalls for a handshake.
+REQUEST_TIMEOUT_FACTOR = 5
 POLL_INTERVAL_SECONDS = 0.005
 # raftpb.MessageType
 _TIMEOUT_NOW = 14
@@ -52,6 +54,7 @@ class LeaderFailover:
         self._session = session
         self._start_task = start_task
         self._topology = topology
+        self._request_timeout_seconds = REQUEST_TIMEOUT_FACTOR * topology.failure_timeout_seconds
         self._answer_timeout_seconds = MIN_ANSWER_TIMEOUT_SECONDS + max(
             ANSWER_ROUND_TRIP_COUNT * topology.round_trip_seconds, latency_seconds
         )
@@ -91,6 +94,8 @@ class LeaderFailover:
         ):
             _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
         elapsed_seconds = loop.time() - start_time
+        # A vote can take as long as the slowest answer of the majority.
+        self._campaign_timeout_seconds += elapsed_seconds
         await asyncio.wait(
             probes, timeout=max(self._answer_timeout_seconds - elapsed_seconds, elapsed_seconds / 2)
         )
@@ -100,7 +105,7 @@ class LeaderFailover:
         """Unlike a status request, /version never waits for the member's disk."""
         try:
             async with (
-                asyncio.timeout(self._topology.failure_timeout_seconds),
+                asyncio.timeout(self._request_timeout_seconds),
                 self._session.get(f"{get_client_url(replica)}/version") as reply,
             ):
                 await reply.read()
@@ -109,7 +114,7 @@ class LeaderFailover:
         return True
 
     async def _read_statuses(self, replicas: list[ReplicaEndpoint]) -> _Statuses:
-        timeout_seconds = self._topology.failure_timeout_seconds
+        timeout_seconds = self._request_timeout_seconds
         gateways = [Gateway(self._session, get_client_url(replica), timeout_seconds) for replica in replicas]
         statuses = await asyncio.gather(*(gateway.read_status() for gateway in gateways))
         return dict(zip(replicas, statuses, strict=True))
@@ -122,7 +127,7 @@ class LeaderFailover:
         url = f"https://{format_address(replica.host, replica.etcd_peer_port)}/raft"
         headers = {"X-Etcd-Cluster-ID": f"{status.header.cluster_id:x}", "X-Server-Version": status.version}
         async with (
-            asyncio.timeout(self._topology.failure_timeout_seconds),
+            asyncio.timeout(self._request_timeout_seconds),
             self._session.post(url, data=message, headers=headers, raise_for_status=True),
         ):
             pass
@@ -130,7 +135,7 @@ class LeaderFailover:
     async def _wait_for_leader(self, replicas: list[ReplicaEndpoint], previous_term: int) -> _Statuses:
         """A second candidate that has not seen the new term yet would split the vote, so wait for that."""
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + self._topology.failure_timeout_seconds
+        deadline = loop.time() + self._topology.failure_timeout_seconds + self._campaign_timeout_seconds
         while not _find_leader(statuses := await self._read_statuses(replicas)) and loop.time() < deadline:
             if all(status.term > previous_term for status in statuses.values()):
                 deadline = min(deadline, loop.time() + self._campaign_timeout_seconds)

@@ -3,6 +3,8 @@
 import contextlib
 import re
 import ssl
+import time
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import Any, TypeVar
 
@@ -29,6 +31,10 @@ T = TypeVar("T")
 MAX_CONNECTIONS_PER_MEMBER = 64
 # This many idle connections stay in use, so that hedged requests and probes rarely need a TLS handshake.
 SPARE_CONNECTIONS_PER_MEMBER = 4
+# While a handshake with a member has lasted this long, transactions start another only at the interval.
+STALLED_HANDSHAKE_SECONDS = 0.25
+STALLED_HANDSHAKE_INTERVAL_SECONDS = 1.0
+TRANSACTION_PATH = "kv/txn"
 SCAN_PAGE_KEY_COUNT = 1000
 FIRST_KEY = b"\0"
 GRPC_INVALID_ARGUMENT = 3
@@ -100,21 +106,36 @@ def get_client_url(replica: ReplicaEndpoint) -> str:
     return f"https://{format_address(replica.host, replica.etcd_client_port)}"
 
 
-class _ShrinkingConnector(aiohttp.TCPConnector):
-    """aiohttp reuses the connection that has been idle longest, so the surplus of a burst never expires."""
+class _MemberConnector(aiohttp.TCPConnector):
+    """Lets surplus connections expire, and keeps hedged transactions from flooding a slow member."""
+
+    def __init__(self, context: ssl.SSLContext) -> None:
+        super().__init__(ssl=context, limit=0, limit_per_host=MAX_CONNECTIONS_PER_MEMBER)
+        # By member, the start times of the pending handshakes in ascending order.
+        self._handshake_times: defaultdict[object, list[float]] = defaultdict(list)
 
     async def connect(self, req: aiohttp.ClientRequest, *arguments: Any, **options: Any) -> Connection:
-        idle_connections = self._conns.get(req.connection_key)
-        if idle_connections and len(idle_connections) > SPARE_CONNECTIONS_PER_MEMBER:
-            oldest_spare = idle_connections[-SPARE_CONNECTIONS_PER_MEMBER]
-            del idle_connections[-SPARE_CONNECTIONS_PER_MEMBER]
-            idle_connections.appendleft(oldest_spare)
-        return await super().connect(req, *arguments, **options)
+        if idle_connections := self._conns.get(req.connection_key):
+            # aiohttp reuses the connection that has been idle longest, so none of a burst would expire.
+            if len(idle_connections) > SPARE_CONNECTIONS_PER_MEMBER:
+                oldest_spare = idle_connections[-SPARE_CONNECTIONS_PER_MEMBER]
+                del idle_connections[-SPARE_CONNECTIONS_PER_MEMBER]
+                idle_connections.appendleft(oldest_spare)
+            return await super().connect(req, *arguments, **options)
+        start_times, now = self._handshake_times[req.connection_key], time.monotonic()
+        is_stalled = bool(start_times) and now - start_times[0] > STALLED_HANDSHAKE_SECONDS
+        is_limited = is_stalled and now - start_times[-1] < STALLED_HANDSHAKE_INTERVAL_SECONDS
+        if is_limited and req.url.path.endswith(TRANSACTION_PATH):
+            raise aiohttp.ClientConnectionError(f"a handshake has taken {now - start_times[0]:.1f} s")
+        start_times.append(now)
+        try:
+            return await super().connect(req, *arguments, **options)
+        finally:
+            start_times.remove(now)
 
 
 def create_session(context: ssl.SSLContext) -> aiohttp.ClientSession:
-    connector = _ShrinkingConnector(ssl=context, limit=0, limit_per_host=MAX_CONNECTIONS_PER_MEMBER)
-    return aiohttp.ClientSession(connector=connector)
+    return aiohttp.ClientSession(connector=_MemberConnector(context))
 
 
 class Gateway:
@@ -175,7 +196,7 @@ class Gateway:
             "success": [_encode_operation(operation, is_local) for operation in success],
             "failure": [_encode_operation(operation, is_local) for operation in failure],
         }
-        response = await self.post_request("kv/txn", body, _TransactionResponse)
+        response = await self.post_request(TRANSACTION_PATH, body, _TransactionResponse)
         values = [_decode_value(stored) for item in response.responses for stored in item.response_range.kvs]
         return response.header, TransactionResult(
             response.succeeded, response.header.revision, {value.key: value for value in values}

@@ -77,12 +77,18 @@ class LocalReadClient(EtcdClient):
 
     async def _wait_until_hedge(self, read: _HedgedRead) -> None:
         """Return when the first attempt has ended, or when the other path should be tried."""
-        has_ended = False
+        has_ended, was_log_faster = False, self._is_log_faster
         is_retry_due = time.monotonic() - self._local_start_time > LOCAL_RETRY_INTERVAL_SECONDS
         if not (self._is_log_faster and is_retry_due):
             has_ended = await read.wait_for_attempt(self._min_delay_seconds + self._read_latency_seconds)
-        # Further reads on a stalled path would each open connections, and so deepen an overload.
-        if not has_ended and self._slower_read and not self._slower_read.done():
+        # Further reads on a stalled path would each open connections, and so deepen an overload. If the paths
+        # have changed places meanwhile, the stalled one is this read's own.
+        if (
+            not has_ended
+            and self._is_log_faster == was_log_faster
+            and self._slower_read
+            and not self._slower_read.done()
+        ):
             await read.wait_for_attempt(interrupt=self._slower_read)
 
     async def _read_all_members(

@@ -51,8 +51,9 @@ def check_address_space_limit() -> None:
 
 
 def create_member_options(config: LedgerConfig, replica: ReplicaEndpoint) -> dict[str, object]:
-    # etcd draws each election timeout between this value and twice this value.
-    election_timeout_ms = min(round(500 + 5000 * config.topology.round_trip_seconds), 50_000)
+    # etcd draws each election timeout between this value and twice this value. A leader resigns if its
+    # majority is silent for this long, so it must cover every stall that does not count as a failure.
+    election_timeout_ms = min(round(1000 + 5000 * config.topology.round_trip_seconds), 50_000)
     tls_options = {
         "cert-file": config.tls.certificate_file.absolute(),
         "key-file": config.tls.key_file.absolute(),
@@ -70,7 +71,8 @@ def create_member_options(config: LedgerConfig, replica: ReplicaEndpoint) -> dic
         # Behind address translation, a peer's source address is not in its certificate.
         "experimental-peer-skip-client-san-verification": "true",
         "election-timeout": election_timeout_ms,
-        "heartbeat-interval": election_timeout_ms // 10,
+        # A follower refuses votes until it has counted these ticks, and a slow one misses most of them.
+        "heartbeat-interval": election_timeout_ms // 5,
         "pre-vote": "true",
         # The check refuses any change for 5 s after a member connects; membership.py has the needed rule.
         "strict-reconfig-check": "false",
