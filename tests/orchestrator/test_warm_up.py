@@ -91,6 +91,31 @@ def test_offline_member_delays_the_first_step_only_briefly(cluster):
     assert measure_commit_gap(cluster, 1) < WARM_UP_SECONDS + 1
 
 
+def test_member_that_was_long_absent_does_not_delay_the_first_step(cluster, monkeypatch):
+    monkeypatch.setattr("guildhall.accounting.absences.LONG_ABSENCE_STEP_COUNT", 3)
+    absent_name, *agent_names = cluster.list_hosts("agent")
+    kill_processes(cluster, [absent_name])
+    cluster.scheduler.advance_time(3)
+    restart_without_agents(cluster)
+    cluster.scheduler.advance_time(3)
+
+    start_processes(cluster, agent_names)
+
+    assert measure_commit_gap(cluster, 1) < WARM_UP_SECONDS / 2
+
+
+def test_leader_that_has_yielded_to_starting_workers_leads_as_soon_as_they_listen(cluster):
+    kill_processes(cluster, cluster.identities)
+    start_processes(cluster, [*cluster.list_hosts("ledger"), "orchestrator-0"])
+    epoch = cluster.get_leader().epoch
+    assert cluster.scheduler.run_until(lambda: cluster.get_leader().epoch > epoch, 10)
+    cluster.scheduler.advance_time(0.8)
+
+    start_processes(cluster, cluster.list_hosts("worker") + cluster.list_hosts("agent"))
+
+    assert measure_commit_gap(cluster, 1) < 2
+
+
 @pytest.fixture
 def new_cluster(monkeypatch):
     """No agent runs, and the genesis has no sizes, as when all nodes read files."""

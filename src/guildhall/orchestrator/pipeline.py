@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from guildhall.accounting.absences import list_stopped_members
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.events import Event
 from guildhall.accounting.progress import Progress, describe_convergence
@@ -81,6 +82,8 @@ class Pipeline:
         self._next_pin: Pin | None = None
         self._assigned_shards: Shards = {}
         membership.shards = committed.state.shards
+        stopped_indexes = list_stopped_members(committed.progress.absences, committed.head.model_version)
+        self._pool.warm_up.absent_member_indexes |= stopped_indexes
         # When a worker last delivered a result, or a step started with none outstanding.
         self._progress_time = 0.0
         self._reduction_time: float | None = None

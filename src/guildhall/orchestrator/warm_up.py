@@ -45,7 +45,7 @@ class WarmUpTracker:
     def __init__(self) -> None:
         # Set while training waits, because every worker has only just started.
         self.progress: WarmUp | None = None
-        # Those of the latest step that this orchestrator planned. Start-up does not wait for them.
+        # Start-up does not wait for those of this orchestrator's latest step, nor for the long absent ones.
         self.absent_member_indexes: Set[int] = frozenset()
         self._growths: dict[str, _Growth] = {}
         self._warm_names: set[str] = set()
