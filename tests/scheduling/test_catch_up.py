@@ -81,7 +81,12 @@ def records():
             node.pause_process()
             cluster.scheduler.advance_time(2)
             node.resume_process()
-        cluster.scheduler.advance_time(28)
+        committed = cluster.checker.records
+
+        def has_caught_up():
+            return not any(decode_entries(record.entries)["backlog"].any() for record in committed[-2:])
+
+        assert cluster.scheduler.run_until(has_caught_up, 120, interval_seconds=1)
     return cluster.checker.records
 
 
