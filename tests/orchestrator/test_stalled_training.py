@@ -26,7 +26,6 @@ def run_visits(estimate, sample_counts, required_seconds):
     plan = SimpleNamespace(
         key=StepKey(1, 0),
         batch_size=64,
-        grace_seconds=0.0,
         typical_visit_seconds=estimate.typical_visit_seconds,
         typical_visit_size=estimate.typical_visit_size,
         visit_seconds=estimate.estimate_visit_seconds(ONES),

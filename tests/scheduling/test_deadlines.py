@@ -1,14 +1,13 @@
 """A step closes without nodes that have stopped, and waits for those that are only queued or busy."""
 
-import math
 from itertools import pairwise
 
 import pytest
 
 from guildhall.accounting.entries import Reason, decode_entries
 from guildhall.formats.wire.agent_messages import Pong
-from guildhall.formats.wire.step_messages import ShardProgress, StepKey, WorkerStatus
-from guildhall.scheduling.deadlines import StepCloser, compute_grace_seconds
+from guildhall.formats.wire.step_messages import CloseStep, ShardProgress, StepKey, WorkerStatus
+from guildhall.scheduling.deadlines import StepCloser, compute_grace_fraction
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
 from tests.support.worker import WorkerHarness
@@ -28,7 +27,7 @@ def create_worker():
 def start_step(worker, silent_links, scale=1, **fields):
     worker.silent_links = set(silent_links)
     defaults = {
-        "grace_seconds": 0.03 * scale,
+        "grace_fraction": 0.6,
         "typical_visit_seconds": 0.05 * scale,
         "visit_seconds": (0.05 * scale,) * 16,
         "round_trip_seconds": (0.001,) * 16,
@@ -41,8 +40,10 @@ def list_overdue_counts(worker):
     return [report.overdue_count for report in worker.list_actions(ShardProgress)]
 
 
-def close_step(worker):
-    worker.perform_actions(worker.shard.close_step(StepKey(1, worker.step), worker.now))
+def close_step(worker, grace_count=1):
+    worker.perform_actions(
+        worker.shard.close_step(CloseStep(StepKey(1, worker.step), grace_count), worker.now)
+    )
 
 
 def finish_step(worker):
@@ -98,7 +99,8 @@ def test_node_that_answers_a_ping_before_the_step_closes_is_awaited():
     close_step(worker)
     worker.advance_time(0.5)
     worker.answer_requests()
-    assert finish_step(worker) == Reason.NONE
+    decision = worker.finish_step()[MEMBER_IDS[0]]
+    assert (decision.verdict.reason, decision.visit_seconds) == (Reason.NONE, 0)
 
 
 def test_paused_node_returns_at_once_and_is_awaited_the_next_time():
@@ -151,15 +153,26 @@ def test_stopped_node_on_a_slow_link_is_hedged_before_its_reply_is_due():
     assert worker.finish_step()["archive"].attempt.session is not session
 
 
-def test_steps_close_without_less_than_one_percent_of_their_visits():
+def test_step_closes_at_once_only_without_less_than_one_percent_of_its_visits():
+    assert [StepCloser().choose_grace_count(0, 376, count) for count in (1, 3, 4)] == [1, 1, 8]
     closer = StepCloser()
-    assert [closer.can_close_step(376, count) for count in (0, 1, 3, 4)] == [False, True, True, False]
-    closer.record_step(3)
-    closer.record_step(0)
-    assert not closer.can_close_step(376, 1)
-    closer.record_step(0)
-    assert closer.can_close_step(376, 3)
-    assert compute_grace_seconds(0.1, 100) == math.inf
+    assert [closer.choose_grace_count(step, 376, count) for step, count in ((0, 3), (2, 1), (3, 3))] == [
+        1,
+        8,
+        1,
+    ]
+    assert compute_grace_fraction(100) == 0
+
+
+def test_step_that_lacks_many_visits_waits_several_grace_periods():
+    worker = create_worker()
+    start_step(worker, LINKS[:3])
+    worker.advance_time(0.07)
+    close_step(worker, grace_count=8)
+    worker.advance_time(0.15)
+    assert not worker.shard.is_complete
+    worker.advance_time(0.04)
+    assert finish_step(worker) == Reason.LATE
 
 
 @pytest.mark.parametrize(("protected_member_count", "expected_count"), [(0, 10), (6, 8)])

@@ -162,9 +162,11 @@ class Pipeline:
                 if step := next((step for step in self._pending if step.key == message.key), None):
                     return self._handle_result(name, step, message, now)
             case messages.ShardProgress() if is_training:
-                step = next((step for step in self._pending if step.key == message.key), None)
-                if step and self._closer.can_close_step(*step.record_progress(name, message)):
-                    return [Send(tuple(self.membership.shards), messages.CloseStep(step.key))]
+                if step := next((step for step in self._pending if step.key == message.key), None):
+                    completed_count, overdue_count = step.record_progress(name, message)
+                    if overdue_count:
+                        count = self._closer.choose_grace_count(step.key.step, completed_count, overdue_count)
+                        return [Send(tuple(self.membership.shards), messages.CloseStep(step.key, count))]
         return []
 
     def fail_worker(self, name: str, reason: str, now: float) -> None:
@@ -301,7 +303,6 @@ class Pipeline:
         self._pool.durations.record_step(visits, self._reduction_time and now - self._reduction_time)
         self._reduction_time = now
         member_indexes, reasons = step.entries["member_index"], step.entries["reason"]
-        self._closer.record_step(int((reasons == Reason.LATE).sum()))
         self._planner.late_steps |= dict.fromkeys(
             member_indexes[reasons == Reason.LATE].tolist(), step.key.step
         )

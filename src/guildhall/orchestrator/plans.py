@@ -17,7 +17,7 @@ from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PlannerState
 from guildhall.orchestrator.visit_limits import VisitLimits
 from guildhall.protection.planning import plan_noise
-from guildhall.scheduling.deadlines import compute_grace_seconds
+from guildhall.scheduling.deadlines import compute_grace_fraction
 from guildhall.scheduling.planning import plan_step
 
 # A local visit saves a round trip but moves more bytes. With a large trunk or in float32, it is used from
@@ -109,7 +109,7 @@ class Planner:
             scores_first=step < self._membership.pool.scores_first_end_step,
             has_rotated_quotas=has_rotated_quotas,
             norm_discounts=norm_discounts,
-            grace_seconds=compute_grace_seconds(estimate.step_seconds, int(is_visited.sum())),
+            grace_fraction=compute_grace_fraction(int(is_visited.sum())),
             late_steps=late_steps,
             catch_up_counts={index: count for index, count in enumerate(catch_up_counts.tolist()) if count},
         )

@@ -1,25 +1,27 @@
 """When a request to a node is hedged, and when a step closes without it. See journal/step-deadline.md.
 
 A visit that waits for a core is slow, but the others keep finishing meanwhile. A node that has stopped also
-leaves a ping unanswered. So a request is overdue once the step has lasted its expected duration, and for a
-grace period neither a pong has arrived nor another visit has finished. Each worker reports when only overdue
-visits remain, and the leader closes the step if they are few. All of these times follow the step's duration.
+leaves a ping unanswered. So a worker pings its last visits, and one is overdue once the step has lasted its
+expected duration, and for a grace period neither its pong has arrived nor another visit has finished. Each
+worker reports when only overdue visits remain, and the leader then closes the step. The grace period is a
+fraction of the time that the step's other visits took, so earlier waits never lengthen it.
 
-Otherwise a request ends with its timeout, or once its node has been silent for min_deadline_seconds.
+A request also ends with its timeout, or once its node has been silent for min_deadline_seconds.
 """
 
 import math
-from collections import deque
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from guildhall.formats.wire.step_messages import StartStep
 from guildhall.scheduling.durations import MAX_ROUND_TRIP_SECONDS
 
-# A step and the two before it together close without at most the inverse of this of the visits of one step.
+# A step closes at once without at most one of this many visits, including those of COUNTED_STEP_COUNT earlier
+# steps. With more, it waits CAUTION_FACTOR grace periods for each. A smaller step never closes early.
 VISITS_PER_OVERDUE_VISIT = 110
 COUNTED_STEP_COUNT = 2
-# The grace period is this many times one visit's share of the step. Nodes then cost the same fraction of the
+CAUTION_FACTOR = 2
+# The grace period is this many times one visit's share of the time. Nodes then cost the same fraction of the
 # time in a cooperative of any size, because their failures are in proportion to their number.
 GRACE_VISIT_COUNT = 150
 # A node that has missed a step is not overdue in this many visits, so jitter costs it few of them.
@@ -47,8 +49,7 @@ class Timers(NamedTuple):
     round_trip_seconds: float
     hedge_seconds: float
     timeout_seconds: float
-    # For the answer to a ping: until the request is overdue, and until it fails. Both may be infinite.
-    overdue_seconds: float
+    # For the answer to a ping. Infinite if timeout_seconds would expire first.
     silence_seconds: float
     # A node is avoided while its pings take this much longer than a sibling's.
     tolerance_seconds: float
@@ -72,12 +73,13 @@ class Timers(NamedTuple):
 class StepProgress:
     """Of one worker's visits in one step."""
 
-    # Infinite if the step cannot close early.
-    grace_seconds: float = math.inf
     start_time: float = math.inf
-    # When a visit last finished, and since when only the last visits have been running.
     finish_time: float = -math.inf
+    # Both are set once only the last visits are running, if the step can close early.
     tail_time: float = math.inf
+    grace_seconds: float = math.inf
+    # See CloseStep.
+    grace_count: float = math.inf
 
 
 class TimerSettings:
@@ -91,7 +93,6 @@ class TimerSettings:
         self, min_deadline_seconds: float, max_deadline_seconds: float, sample_seconds: float
     ) -> None:
         self.is_measured = False
-        self.grace_seconds = math.inf
         self._min_deadline_seconds = min_deadline_seconds
         self._max_deadline_seconds = max_deadline_seconds
         self._sample_seconds = sample_seconds
@@ -104,7 +105,6 @@ class TimerSettings:
         earlier_plans = [each for each in self._plans if each.key.epoch != plan.key.epoch]
         self._plans = [plan, *[each for each in earlier_plans if each.typical_visit_seconds][:1]]
         self.is_measured |= plan.typical_visit_seconds > 0
-        self.grace_seconds = plan.grace_seconds or self.grace_seconds
         if self.is_measured:
             self._typical_seconds = plan.typical_visit_seconds or self._typical_seconds
             self._typical_size = plan.typical_visit_size or self._typical_size
@@ -114,6 +114,10 @@ class TimerSettings:
     def record_half_of_visits(self, elapsed_seconds: float) -> None:
         """Call this if not is_measured, when half of the worker's visits of the step have finished."""
         self._typical_seconds = elapsed_seconds
+
+    def compute_grace_seconds(self, elapsed_seconds: float) -> float:
+        """elapsed_seconds is the time that all but the last visits of this worker took."""
+        return self._plans[0].grace_fraction * max(elapsed_seconds, self._typical_seconds)
 
     def compute_timers(self, member_index: int, *, is_local: bool) -> Timers:
         typical_seconds = self._typical_seconds
@@ -141,27 +145,26 @@ class TimerSettings:
             round_trip_seconds,
             min(hedge_factor * expected_seconds + HEDGE_MARGIN_SECONDS, timeout_seconds),
             timeout_seconds,
-            self.grace_seconds + round_trip_seconds,
             silence_seconds,
             2 * typical_seconds + MIN_TOLERANCE_SECONDS,
         )
 
 
-def compute_grace_seconds(step_seconds: float, visit_count: int) -> float:
-    """Return StartStep.grace_seconds."""
-    can_close_early = visit_count > VISITS_PER_OVERDUE_VISIT
-    return GRACE_VISIT_COUNT * step_seconds / visit_count if can_close_early else math.inf
+def compute_grace_fraction(visit_count: int) -> float:
+    return GRACE_VISIT_COUNT / visit_count if visit_count > VISITS_PER_OVERDUE_VISIT else 0.0
 
 
 class StepCloser:
     """The leader's part. A node that was only paused can also miss the next steps, so those count it too."""
 
     def __init__(self) -> None:
-        self._recent_counts: deque[int] = deque(maxlen=COUNTED_STEP_COUNT)
+        # By step, the visits without which it closed at once.
+        self._counts: dict[int, int] = {}
 
-    def record_step(self, late_count: int) -> None:
-        self._recent_counts.append(late_count)
-
-    def can_close_step(self, completed_count: int, overdue_count: int) -> bool:
-        missing_count = overdue_count + sum(self._recent_counts)
-        return overdue_count > 0 and missing_count * VISITS_PER_OVERDUE_VISIT <= completed_count
+    def choose_grace_count(self, step: int, completed_count: int, overdue_count: int) -> int:
+        self._counts = {key: self._counts.get(key, 0) for key in range(step - COUNTED_STEP_COUNT, step)}
+        missing_count = overdue_count + sum(self._counts.values())
+        if missing_count * VISITS_PER_OVERDUE_VISIT > completed_count:
+            return CAUTION_FACTOR * missing_count
+        self._counts[step] = overdue_count
+        return 1

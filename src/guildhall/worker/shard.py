@@ -16,7 +16,7 @@ from guildhall.accounting.control import Member
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.skill_totals import MemberTotals, advance_member_totals
 from guildhall.formats.wire.agent_messages import VisitIdentity, VisitReply
-from guildhall.formats.wire.step_messages import MemberState, ShardProgress, StepKey
+from guildhall.formats.wire.step_messages import CloseStep, MemberState, ShardProgress
 from guildhall.learning.verdict import Verdict
 from guildhall.scheduling.deadlines import TAIL_DIVISOR, StepProgress, Timers, TimerSettings
 from guildhall.worker.attempts import Attempt, VisitRequest
@@ -47,8 +47,12 @@ class FilterJob:
     skill_totals: MemberTotals
 
 
+class RestartTimers:
+    """A timer now expires before the latest result of Shard.get_timer_time."""
+
+
 # The driver sends a ShardProgress to the leader.
-ShardAction = VisitAction | FilterJob | ShardProgress
+ShardAction = VisitAction | FilterJob | ShardProgress | RestartTimers
 
 
 class Shard:
@@ -69,7 +73,6 @@ class Shard:
         self._progress = StepProgress()
         # Set once the step has reported that only overdue visits remain.
         self._reported_count: int | None = None
-        self._is_closed = False
         # No timer that starts from now on is shorter.
         self._min_timer_seconds = math.inf
 
@@ -96,9 +99,8 @@ class Shard:
             member_id: Decision(plan.control.members[member_id]) for member_id in self._cursors
         }
         self._undecided_count = len(self._decisions)
-        self._progress = StepProgress(self._timer_settings.grace_seconds)
-        self._reported_count, self._is_closed = None, False
-        self._min_timer_seconds = self._progress.grace_seconds
+        self._progress, self._reported_count = StepProgress(), None
+        self._min_timer_seconds = math.inf
         self._sessions.member_count = len(plan.control.members)
         members = []
         for member_id, decision in self._decisions.items():
@@ -172,23 +174,23 @@ class Shard:
     def get_timer_time(self, now: float) -> float:
         """Return a time before which no timer expires, whichever replies arrive."""
         timer_times = [visit.get_timer_time(now) for visit in self._running_visits.values()]
-        return min([now + self._min_timer_seconds, *timer_times])
+        return min([now + min(self._min_timer_seconds, self._progress.grace_seconds), *timer_times])
 
     def handle_timers(self, now: float) -> list[ShardAction]:
         actions = []
         for visit in list(self._running_visits.values()):
             actions += self._advance_visit(visit, visit.handle_timers(now), now)
-            if self._is_closed and not visit.is_finished and visit.is_overdue(now):
+            if not visit.is_finished and visit.is_overdue(now, self._progress.grace_count):
                 visit.abandon_attempts(now)
                 actions += self._advance_visit(visit, [], now)
         return actions + self._report_progress(now)
 
-    def close_step(self, key: StepKey, now: float) -> list[ShardAction]:
+    def close_step(self, message: CloseStep, now: float) -> list[ShardAction]:
         """Skip the reported visits. One whose node has answered a ping since then continues."""
-        if not self._reported_count or key != self._plan.message.key:
+        if not self._reported_count or message.key != self._plan.message.key:
             return []
-        self._is_closed = True
-        return self.handle_timers(now)
+        self._progress.grace_count = message.grace_count
+        return [*self.handle_timers(now), RestartTimers()]
 
     def record_verdict(self, member_id: str, verdict: Verdict) -> None:
         self._decisions[member_id].verdict = verdict
@@ -233,20 +235,22 @@ class Shard:
         del self._running_visits[member.member_id]
         decision = self._decisions[member.member_id]
         attempt = decision.attempt = visit.completed_attempt
-        if attempt or visit.skip_reason == Reason.LATE:
+        # If the leader learned the delay of an overdue visit, the next steps would wait for it.
+        if (attempt or visit.skip_reason == Reason.LATE) and not visit.was_overdue:
             decision.visit_seconds = now - visit.start_time
         self._unfinished_count -= 1
+        reports: list[ShardAction] = []
         if attempt:
             self._cursors[member.member_id][attempt.node.index] = attempt.sample_start + attempt.sample_count
             self._fallback_limiter.record_visit(member, attempt.candidates, attempt.sample_count)
-            actions = actions + self._record_completion(decision.visit_seconds, now)
-        reports = self._report_progress(now)
+            reports = self._record_completion(decision.visit_seconds, now)
+        reports += self._report_progress(now)
         if attempt and visit.skip_reason is None:
             return [*actions, *reports, FilterJob(member, attempt, self._skill_totals[member.member_id])]
         self.record_verdict(member.member_id, Verdict(Status.SKIPPED, visit.skip_reason or Reason.ABSENT))
         return [*actions, *reports]
 
-    def _record_completion(self, visit_seconds: float, now: float) -> list[VisitAction]:
+    def _record_completion(self, visit_seconds: float, now: float) -> list[ShardAction]:
         progress, visits = self._progress, self._running_visits.values()
         progress.finish_time = now
         self._completed_count += 1
@@ -254,17 +258,19 @@ class Shard:
             self._timer_settings.record_half_of_visits(visit_seconds)
             for visit in visits:
                 visit.timers = self._compute_timers(visit.request)
-        if (
-            progress.grace_seconds == math.inf
-            or self._unfinished_count > 1 + self._visit_count // TAIL_DIVISOR
-        ):
+        tail_count = 1 + self._visit_count // TAIL_DIVISOR
+        if not (self._plan.message.grace_fraction and 0 < self._unfinished_count <= tail_count):
             return []
-        progress.tail_time = min(progress.tail_time, now)
-        return [ping for visit in visits for ping in visit.send_due_pings(now)]
+        pings: list[ShardAction] = []
+        if progress.tail_time == math.inf:
+            progress.tail_time = now
+            progress.grace_seconds = self._timer_settings.compute_grace_seconds(now - progress.start_time)
+            pings.append(RestartTimers())
+        return pings + [ping for visit in visits for ping in visit.send_due_pings(now)]
 
     def _report_progress(self, now: float) -> list[ShardAction]:
         count, visits = self._unfinished_count, self._running_visits.values()
-        if self._progress.grace_seconds == math.inf or self._is_closed or count == self._reported_count:
+        if not self._plan.message.grace_fraction or count == self._reported_count:
             return []
         if count > len(visits) or not all(visit.is_overdue(now) for visit in visits):
             return []

@@ -123,8 +123,8 @@ class EpochTrainer:
                 self._assignments[first_step] = message
             case messages.StartStep(key) if key.step == self._next_planned_step:
                 self._add_plan(StepPlan(message, control))
-            case messages.CloseStep(key):
-                self.perform_actions(self.shard.close_step(key, time.monotonic()))
+            case messages.CloseStep():
+                self.perform_actions(self.shard.close_step(message, time.monotonic()))
 
     def handle_peer_failure(self, name: str, reason: str) -> None:
         if name in self._peer_names:

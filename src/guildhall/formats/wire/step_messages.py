@@ -143,16 +143,17 @@ class StartStep(Message, frozen=True):
     norm_discounts: dict[int, int] = {}
     # By member index, without zeros: the part of its quota that is taken from its backlog.
     catch_up_counts: dict[int, int] = {}
-    # See scheduling.deadlines. Infinite if the step cannot close early, and 0 if the leader has no estimate.
-    grace_seconds: float = 0.0
+    # See scheduling.deadlines. 0 if the step cannot close early.
+    grace_fraction: float = 0.0
     # By member index, the step in which it was late. Each such entry appears in one plan.
     late_steps: dict[int, int] = {}
 
 
 class CloseStep(Message, frozen=True):
-    """Skips the overdue visits of the step."""
+    """Skips each visit of the step once it has been overdue for grace_count grace periods."""
 
     key: StepKey
+    grace_count: int
 
 
 class StoreSteps(Message, frozen=True):
