@@ -10,6 +10,7 @@ from typing import NamedTuple, cast
 import numpy as np
 from msgspec.structs import astuple
 
+from guildhall.backends.compilation.native import allocate_aligned
 from guildhall.backends.vector_kernels import Array, Block, Input, Output, Scalar, define_kernel
 from guildhall.backends.vector_lanes import Lanes
 from guildhall.codecs import byte_planes
@@ -44,7 +45,8 @@ def encode_delta(base: ModelCopy, model: ModelCopy, unit: float, factors: Moment
 
 def apply_delta(base: ModelCopy, delta: ModelDelta) -> ModelCopy:
     """The caller verifies the result's digest. Raises InvalidInputError if delta is malformed."""
-    model = ModelCopy(delta.digest, np.empty_like(base.weights), np.empty_like(base.weights))
+    weights = allocate_aligned(len(base.weights), base.weights.dtype)
+    model = ModelCopy(delta.digest, weights, np.empty_like(weights))
     _advance_model(
         model.weights,
         model.second_moment,
@@ -84,6 +86,13 @@ def _subtract_weights(_: Block, base: Array, weights: Array, unit: Lanes, *plane
     byte_planes.store_integers(planes[PLANE_COUNT:], corrections)
 
 
+def compute_next_moment(moment: Lanes, weight_change: Lanes, *factors: Lanes) -> Lanes:
+    """factors are the fields of MomentFactors. The service and its nodes compute the same bits."""
+    learning_rate, epsilon, decay, rate, max_moment = factors
+    gradient = weight_change / (learning_rate * (1 / (moment.sqrt() + epsilon)))
+    return (decay * moment + rate * (gradient * gradient)).minimum(max_moment)
+
+
 @define_kernel(
     *[Output(np.float32)] * 2, *[_VECTOR] * 2, *[_NUMBER] * 6, *PLANE_INPUTS, *PLANE_INPUTS, block_length=32
 )
@@ -101,9 +110,8 @@ def _advance_model(
     max_moment: Lanes,
     *planes: Array,
 ) -> None:
-    """The second moment has the operations of learning.update.advance_second_moment, in the same order."""
-    before, moment = base_weights.load(), base_moment.load()
+    before = base_weights.load()
     prediction = _predict_bits(before, byte_planes.load_integers(planes[:PLANE_COUNT]), unit)
     weights.store(after := (prediction + byte_planes.load_integers(planes[PLANE_COUNT:])).view(np.float32))
-    gradient = (after - before) / (learning_rate * (1 / (moment.sqrt() + epsilon)))
-    second_moment.store((decay * moment + rate * (gradient * gradient)).minimum(max_moment))
+    factors = learning_rate, epsilon, decay, rate, max_moment
+    second_moment.store(compute_next_moment(base_moment.load(), after - before, *factors))

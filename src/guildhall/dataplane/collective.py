@@ -57,6 +57,8 @@ class Collective:
         Every host must call this with the same arguments, apart from the values in term. Those of a host that
         does not contribute are ignored.
         """
+        if self.host_count == 1:
+            return term
         senders = {self._names[index] for index in contributors or range(self.host_count)}
         slice_count = max(1, min(term.vector.nbytes // MIN_SLICE_BYTES, max(map(len, self._regions))))
         total = np.empty_like(term.vector)

@@ -6,6 +6,7 @@ See journal/label-test.md.
 """
 
 import functools
+import math
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.noise_floor import compute_deviation, compute_weight
 from guildhall.accounting.standings import UNIT, LabelControls
+from guildhall.backends.vector_kernels import Array, Block, Input, Output, define_kernel
 from guildhall.data.batch import Batch, count_labels
 from guildhall.data.hashing import derive_seed
 from guildhall.data.synthetic import create_validation_set
@@ -25,7 +27,7 @@ from guildhall.learning.label_evidence import CONTROL_SAMPLE_COUNT
 from guildhall.learning.sampling import Floats
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import UpdateBuilder, compute_max_norm, compute_scale
-from guildhall.learning.vectors import compute_dot_product, compute_norm
+from guildhall.learning.vectors import compute_dot_product
 from guildhall.models.flat import FlatModel
 
 # A control visit chooses among this many rows, so that its time does not grow with the pool.
@@ -41,13 +43,21 @@ class StepRates(NamedTuple):
     batch_size: int
 
 
+@define_kernel(Output(np.float32), *[Input(np.float32)] * 3)
+def _write_direction(block: Block, direction: Array, weights: Array, mask: Array, scale: Array) -> None:
+    direction.store(values := weights.load() * mask.load() / scale.load())
+    block.add_to_sum(values * values)
+
+
 def compute_label_direction(
     model: FlatModel, weights: Vector, scale: Vector, learning_rate: float, batch_size: int
 ) -> Vector:
     """The product of the result with the noise of one sample has a standard deviation of UNIT."""
-    direction = weights * select_label_parameters(model) / scale
+    direction = np.empty_like(weights)
+    (squared_norm,) = _write_direction(direction, weights, select_label_parameters(model), scale)
     deviation = compute_deviation(learning_rate, batch_size, compute_weight(1))
-    return direction * np.float32(-UNIT / deviation / (compute_norm(direction) or 1))
+    direction *= np.float32(-UNIT / deviation / (math.sqrt(squared_norm) or 1))
+    return direction
 
 
 @functools.cache

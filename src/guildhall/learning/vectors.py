@@ -6,16 +6,17 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.backends.vector_kernels import Array, Block, Input, Output, define_kernel
+from guildhall.backends.vector_kernels import Array, Block, Input, Output, Scalar, define_kernel
+from guildhall.backends.vector_lanes import Lanes
 from guildhall.formats.weights import Vector
 
 BLOCK_LENGTH = 2048
 
 
-@define_kernel(Output(np.float32), Input(np.float32))
-def scale_and_sum_squares(block: Block, vector: Array, factors: Array) -> None:
-    """Multiply vector by factors in place. The only sum is its squared norm."""
-    vector.store(values := vector.load() * factors.load())
+@define_kernel(Output(np.float32), Input(np.float32), Scalar(np.float32))
+def scale_and_sum_squares(block: Block, vector: Array, scale: Array, rate: Lanes) -> None:
+    """Multiply vector by scale * rate in place. The only sum is its squared norm."""
+    vector.store(values := vector.load() * (scale.load() * rate))
     block.add_to_sum(values * values)
 
 

@@ -8,7 +8,6 @@ from guildhall.learning.label_products import needs_visit_pass, select_label_par
 from guildhall.learning.skill_baseline import evaluate_probe
 from guildhall.learning.step_scoring import evaluate_part
 from guildhall.learning.traversal import sketch_validation_samples
-from guildhall.learning.vectors import sum_eight_products
 from guildhall.models.flat import FlatModel
 from guildhall.models.tensors import estimate_multiplication_count
 from guildhall.scoring.service import MULTIPLICATIONS_PER_JOB
@@ -26,7 +25,6 @@ def warm_up_model(model: FlatModel) -> None:
     if needs_visit_pass(model):
         backend.prepare_visit()
     select_label_parameters(model)
-    sum_eight_products.compile_code()
     samples = create_validation_set(model.spec, 0, SAMPLE_COUNT)
     weights = model.initial_weights.copy()
     evaluate_probe(LossEvaluator(model, samples), weights)
