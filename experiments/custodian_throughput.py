@@ -5,13 +5,14 @@ Usage: OPENBLAS_NUM_THREADS=1 python -m experiments.custodian_throughput [OPTION
 
 import asyncio
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import typer
 
+from guildhall.custodian.checker_processes import CheckerProcesses
 from guildhall.custodian.core import CustodianCore
-from guildhall.custodian.server import CustodianServer
+from guildhall.custodian.jobs import prepare_jobs
+from guildhall.custodian.server import CustodianServer, JobRunners
 from guildhall.formats.wire import custodian_messages as messages
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection import sealing
@@ -24,7 +25,11 @@ PEER = PeerIdentity("worker-0", "worker", "", "")
 
 
 async def time_step(
-    core: CustodianCore, sealers: list[sealing.SeedSealer], step: StepKey, basis: messages.Basis
+    core: CustodianCore,
+    runners: JobRunners,
+    sealers: list[sealing.SeedSealer],
+    step: StepKey,
+    basis: messages.Basis,
 ) -> str:
     requests, random_seed = [], create_seed()
     for index, sealer in enumerate(sealers):
@@ -33,10 +38,9 @@ async def time_step(
         sealed_seed = sealer.seal_seed(seeds, step, context)
         share = messages.SealedShare(context, sealed_seed, (0.0,) * messages.RANDOM_PRODUCT_COUNT, 1e12)
         requests.append(messages.CheckShares(step, PEER.name, random_seed, (share,)))
-    loop, executor = asyncio.get_running_loop(), ThreadPoolExecutor(core.thread_count)
     start_time, start_cpu_seconds = time.perf_counter(), time.process_time()
     async with asyncio.TaskGroup() as tasks:
-        server = CustodianServer(core, lambda compute: loop.run_in_executor(executor, compute), tasks)
+        server = CustodianServer(core, runners, tasks)
         await server.handle_request(messages.SetBasis(step, basis), PEER)
         for request in requests:
             await server.handle_request(request, PEER)
@@ -45,22 +49,24 @@ async def time_step(
         1000 * (time.perf_counter() - start_time),
         1000 * (time.process_time() - start_cpu_seconds),
     )
-    return f"{step_ms=:.1f} cpu_ms_per_share={cpu_ms / len(sealers):.2f}"
+    return f"{step_ms=:.1f} parent_cpu_ms_per_share={cpu_ms / len(sealers):.2f}"
 
 
 def measure_throughput(
-    share_count: int = 2000, parameter_count: int = 140_576, thread_count: int = 4
+    share_count: int = 2000, parameter_count: int = 140_576, checker_count: int = 4
 ) -> None:
-    """The first step includes the compilation of kernels and the nodes' key exchanges."""
+    """The first step includes the start of the checkers and the nodes' key exchanges."""
     configure_allocator()
     authority = Authority.create("custodian")
-    core = CustodianCore(authority.key, thread_count)
+    core = CustodianCore(authority.key, checker_count)
+    prepare_jobs()
+    runners = JobRunners(CheckerProcesses(core.opener).run_check, asyncio.to_thread)
     custodian_key = sealing.format_custodian_key(authority.key.public_key())
     sealers = [sealing.SeedSealer(core.session_key, custodian_key) for _ in range(share_count)]
     directions = np.random.default_rng(0).standard_normal((7, parameter_count), np.float32)
     basis = messages.Basis(parameter_count, 0, directions.data)
     for step in range(4):
-        print(f"{step=}", asyncio.run(time_step(core, sealers, StepKey(1, step), basis)))
+        print(f"{step=}", asyncio.run(time_step(core, runners, sealers, StepKey(1, step), basis)))
 
 
 if __name__ == "__main__":

@@ -32,7 +32,7 @@ from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import ClusterSpec, MemberSpec, format_member_id
 from guildhall.config import Disclosure, FileSource
 from guildhall.custodian.core import CustodianCore
-from guildhall.custodian.jobs import CheckJob
+from guildhall.custodian.jobs import Checker
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Example, encode_examples
 from guildhall.learning.update import compute_scale
@@ -97,7 +97,7 @@ def install_sum_hook(recorder: Recorder) -> None:
 
 
 def install_custodian_hook(recorder: Recorder) -> None:
-    set_basis, check_share = CustodianCore.set_basis, CheckJob._check_share
+    set_basis, check_share = CustodianCore.set_basis, Checker._check_share
 
     def record_basis(core: CustodianCore, request: Any, coordinator_name: str) -> None:
         basis = request.basis
@@ -105,11 +105,11 @@ def install_custodian_hook(recorder: Recorder) -> None:
         recorder.save_record(request.step, "basis", directions=rows, fingerprint_seed=basis.fingerprint_seed)
         set_basis(core, request, coordinator_name)
 
-    def record_share(job: CheckJob, share: Any, random_seed: bytes) -> Any:
-        accepted = check_share(job, share, random_seed)
+    def record_share(checker: Checker, step: Any, projector: Any, share: Any, random_seed: bytes) -> Any:
+        accepted = check_share(checker, step, projector, share, random_seed)
         if accepted and (index := share.context.member_index) < TARGET_COUNT:
             recorder.save_record(
-                job.step,
+                step,
                 f"custodian-{index}",
                 seed=bytearray(accepted.seeds.mask),
                 noise_seed=bytearray(accepted.seeds.noise),
@@ -120,7 +120,7 @@ def install_custodian_hook(recorder: Recorder) -> None:
         return accepted
 
     mock.patch.object(CustodianCore, "set_basis", record_basis).start()
-    mock.patch.object(CheckJob, "_check_share", record_share).start()
+    mock.patch.object(Checker, "_check_share", record_share).start()
 
 
 def run_recorded_agent(config_path: Path) -> None:

@@ -1,4 +1,6 @@
 import asyncio
+import os
+import signal
 from types import SimpleNamespace
 
 import numpy as np
@@ -7,8 +9,9 @@ from msgspec.structs import replace
 
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.codecs.shares import MAX_UNITS
+from guildhall.custodian.checker_processes import CheckerProcesses
 from guildhall.custodian.core import CustodianCore
-from guildhall.custodian.server import CustodianServer
+from guildhall.custodian.server import CustodianServer, JobRunners
 from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError
 from guildhall.formats.wire.custodian_messages import ReleaseSum, SetBasis, ShareContext
 from guildhall.formats.wire.step_messages import StepKey
@@ -168,15 +171,13 @@ def test_step_with_a_running_check_releases_nothing():
     core.add_shares(submission.request)
     core.set_basis(SetBasis(STEP, submission.basis), "worker-0")
     first_job, second_job = core.start_checks()
-    first_job.check_shares()
-    core.finish_check(first_job)
+    core.finish_check(first_job, submission.run_check(first_job))
 
     with pytest.raises(ConflictError, match="still being checked"):
         submission.release_sum()
     following = Submission(UPDATES, core=core, step=StepKey(1, 6))
     following.check_shares()
-    second_job.check_shares()
-    core.finish_check(second_job)
+    core.finish_check(second_job, submission.run_check(second_job))
     assert (following.add_worker_shares(following.release_sum()) == UPDATES.sum(0)).all()
 
 
@@ -191,9 +192,13 @@ def test_release_waits_for_the_messages_that_it_overtakes_and_omits_lost_ones(
     messages = [replace(request, shares=request.shares[:1]), replace(request, shares=request.shares[1:])]
     messages.append(SetBasis(STEP, submission.basis))
 
+    async def run_check(job):
+        await asyncio.sleep(0)
+        return submission.run_check(job)
+
     async def exchange_messages():
         async with asyncio.TaskGroup() as tasks:
-            server = CustodianServer(submission.core, asyncio.to_thread, tasks)
+            server = CustodianServer(submission.core, JobRunners(run_check, asyncio.to_thread), tasks)
             release = ReleaseSum(STEP, frozenset(range(3)), b"", wait_seconds)
             result = tasks.create_task(server.handle_request(release, peer))
             await asyncio.sleep(0)
@@ -203,6 +208,44 @@ def test_release_waits_for_the_messages_that_it_overtakes_and_omits_lost_ones(
         return result.result()
 
     assert asyncio.run(exchange_messages()).omissions == dict.fromkeys(omitted, "NO_CUSTODIAN")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_step_survives_the_loss_of_a_checker_process_that_has_accepted_shares(signal_number):
+    submission = Submission(UPDATES)
+    request, peer = submission.request, SimpleNamespace(name="worker-0")
+    processes = CheckerProcesses(submission.core.opener)
+
+    async def exchange_messages():
+        async with asyncio.TaskGroup() as tasks:
+            server = CustodianServer(
+                submission.core, JobRunners(processes.run_check, asyncio.to_thread), tasks
+            )
+            await server.handle_request(SetBasis(STEP, submission.basis), peer)
+            await server.handle_request(replace(request, shares=request.shares[:2]), peer)
+            release = ReleaseSum(STEP, frozenset(range(3)), b"")
+            while submission.core.is_checking(release):
+                await asyncio.sleep(0.01)
+            os.kill(pid := processes.checkers[0].process.pid, signal_number)
+            await server.handle_request(replace(request, shares=request.shares[2:]), peer)
+            return pid, await server.handle_request(release, peer)
+
+    try:
+        lost_pid, released = asyncio.run(exchange_messages())
+    finally:
+        for checker in processes.checkers.values():
+            checker.process.kill()
+
+    assert processes.checkers[0].process.pid != lost_pid and not released.omissions
+    assert (submission.add_worker_shares(released) == UPDATES.sum(0)).all()
+
+
+def test_step_whose_checks_always_fail_ends_without_a_sum():
+    submission = Submission(UPDATES)
+    submission.run_check = lambda job: None
+    submission.check_shares()
+    with pytest.raises(ConflictError, match="is not open"):
+        submission.release_sum()
 
 
 def test_node_refuses_a_session_key_that_the_pinned_custodian_has_not_signed():

@@ -1,11 +1,14 @@
 """Both ends of the custodian's protocol in memory, and agents that corrupt their shares."""
 
+from collections import defaultdict
+
 import numpy as np
 from msgspec.structs import replace
 
 from guildhall.agent.main import run_agent
 from guildhall.codecs.shares import round_with_noise, subtract_mask
 from guildhall.custodian.core import CustodianCore
+from guildhall.custodian.jobs import Checker
 from guildhall.formats.wire.agent_messages import ShareReply, VetoReply
 from guildhall.formats.wire.custodian_messages import (
     Basis,
@@ -43,18 +46,12 @@ def create_basis(directions):
     return Basis(directions.shape[1], 0, directions.data)
 
 
-def run_checks(core):
-    while jobs := core.start_checks():
-        for job in jobs:
-            job.check_shares()
-            core.finish_check(job)
-
-
 class Submission:
     """The shares of updates, which are in step units. Each has the noise of one sample, and a floor of 8."""
 
     def __init__(self, updates, min_counts=(1, 1, 1), max_norm=1e9, core=None, step=STEP, deviation=0.0):
-        self.core, self.step = core or CustodianCore(AUTHORITY.key, thread_count=2), step
+        self.core, self.step = core or CustodianCore(AUTHORITY.key, checker_count=2), step
+        self.checkers = defaultdict(lambda: Checker(self.core.opener))
         length = len(updates[0])
         self.basis = create_basis(np.random.default_rng(0).standard_normal((3, length)))
         sealer = SeedSealer(self.core.session_key, CUSTODIAN_KEY)
@@ -81,7 +78,15 @@ class Submission:
         request = request or self.request
         self.core.add_shares(request)
         self.core.set_basis(SetBasis(request.step, self.basis), "worker-0")
-        run_checks(self.core)
+        self.run_checks()
+
+    def run_check(self, job):
+        return self.checkers[job.checker_index].run_job(job)
+
+    def run_checks(self):
+        while jobs := self.core.start_checks():
+            for job in jobs:
+                self.core.finish_check(job, self.run_check(job))
 
     def release_sum(self, indexes=None, salt=b"", step=None):
         indexes = frozenset(range(len(self.totals)) if indexes is None else indexes)

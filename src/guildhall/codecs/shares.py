@@ -137,3 +137,4 @@ def _create_custodian_share(
 
 
 NODE_KERNELS = _round_with_noise, _subtract_mask
+CUSTODIAN_KERNELS = (_create_custodian_share,)

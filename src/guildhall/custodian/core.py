@@ -1,6 +1,6 @@
 """What one custodian process decides. No I/O, and no state that outlives the process.
 
-Invariants: a member's share of a step is opened at most once; it enters at most one released sum; and that
+Invariants: a step accepts at most one share of a member; it enters at most one released sum; and that
 sum has the noise floor and the min_member_count of each of its shares. A share is sealed for one step and
 this process's key. The custodian adds each update's noise to its mask, so no product lacks the noise.
 """
@@ -13,31 +13,41 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from guildhall.accounting.noise_floor import count_admitted_members
-from guildhall.custodian.jobs import AcceptedShare, CheckJob, ReleaseJob, WaitingShare
+from guildhall.custodian.jobs import (
+    AcceptedShare,
+    CheckJob,
+    CheckResult,
+    ReleaseJob,
+    SharedBasis,
+    WaitingShare,
+)
+from guildhall.dataplane.arena import Arena, Shared
 from guildhall.errors import ConflictError, InvalidInputError
+from guildhall.formats.weights import Vector
 from guildhall.formats.wire.custodian_messages import CheckShares, Omission, ReleaseSum, SetBasis
 from guildhall.formats.wire.step_messages import StepKey
-from guildhall.protection.projections import Projector, ShareTotal
+from guildhall.protection.projections import Projector
 from guildhall.protection.sealing import SeedOpener
 
-# Larger jobs have less overhead, but the last ones of a step would leave threads idle.
+# Larger jobs have less overhead, but the last ones of a step would leave checkers idle.
 MAX_SHARES_PER_JOB = 8
+# A step ends without a sum after more failures than this per checker, because its shares may cause them.
+MAX_FAILURES_PER_CHECKER = 2
 
 
 @dataclass(eq=False)
 class StepBatch:
     step: StepKey
-    # The parameter_count and fingerprint_seed that all bases must have.
-    model: tuple[int, int] | None = None
     # Both by the name of a host's coordinator.
-    projectors: dict[str, Projector] = field(default_factory=dict)
+    bases: dict[str, SharedBasis] = field(default_factory=dict)
     waiting_shares: defaultdict[str, list[WaitingShare]] = field(default_factory=lambda: defaultdict(list))
     received_indexes: set[int] = field(default_factory=set)
-    running_job_count: int = 0
-    # With those of the running jobs, these add up to the accepted shares.
-    totals: list[ShareTotal] = field(default_factory=list)
-    # See CheckJob.
+    # Both by checker index. A total covers the checker's finished jobs, unless it is running another.
+    jobs: defaultdict[int, list[CheckJob]] = field(default_factory=lambda: defaultdict(list))
+    totals: dict[int, Shared[Vector]] = field(default_factory=dict)
+    # See CheckResult.shares.
     results: dict[int, AcceptedShare | None] = field(default_factory=dict)
+    failure_count: int = 0
 
 
 class CustodianCore:
@@ -46,10 +56,12 @@ class CustodianCore:
     Every method with a request raises ConflictError if its step has ended.
     """
 
-    def __init__(self, authority_key: ec.EllipticCurvePrivateKey, thread_count: int = 1) -> None:
-        self._opener = SeedOpener(authority_key)
-        self.session_key = self._opener.session_key
-        self.thread_count = thread_count
+    def __init__(self, authority_key: ec.EllipticCurvePrivateKey, checker_count: int = 1) -> None:
+        self.opener = SeedOpener(authority_key)
+        self.session_key = self.opener.session_key
+        self._checker_count = checker_count
+        self._busy_indexes: set[int] = set()
+        self._arena = Arena()
         # A step's visits start after the previous step's release, so one batch suffices.
         self._batch: StepBatch | None = None
         # By epoch: the latest step that has had a batch. No step up to it gets another.
@@ -57,15 +69,17 @@ class CustodianCore:
 
     def set_basis(self, request: SetBasis, coordinator_name: str) -> None:
         batch, basis = self._open_batch(request.step), request.basis
-        if coordinator_name in batch.projectors:
+        if coordinator_name in batch.bases:
             raise ConflictError(f"{coordinator_name} has already sent a basis for {batch.step}")
         model = basis.parameter_count, basis.fingerprint_seed
-        if batch.model not in (None, model):
+        if any(other[:2] != model for other in batch.bases.values()):
             raise InvalidInputError(
-                f"parameter_count and fingerprint_seed are {model}; expected {batch.model}"
+                f"parameter_count and fingerprint_seed are {model}; {batch.step} has others"
             )
-        batch.projectors[coordinator_name] = Projector(basis)
-        batch.model = model
+        Projector(basis).prepare_kernel()
+        directions = self._arena.allocate_vector(basis.directions.nbytes // 4)
+        directions.value[:] = np.frombuffer(basis.directions, np.float32)
+        batch.bases[coordinator_name] = SharedBasis(*model, directions)
 
     def add_shares(self, request: CheckShares) -> None:
         """Raises ConflictError, and adds none, if one of the members already has a share."""
@@ -78,39 +92,53 @@ class CustodianCore:
         batch.waiting_shares[request.coordinator_name] += waiting_shares
 
     def start_checks(self) -> list[CheckJob]:
-        """Divide the waiting shares that have a basis among the idle threads."""
+        """Divide the waiting shares that have a basis among the idle checkers, the lowest indexes first."""
         if (batch := self._batch) is None:
             return []
         jobs = []
-        for name, projector in batch.projectors.items():
+        idle_indexes = (index for index in range(self._checker_count) if index not in self._busy_indexes)
+        for name, basis in batch.bases.items():
             shares = batch.waiting_shares[name]
-            while shares and batch.running_job_count < self.thread_count:
-                count = min(math.ceil(len(shares) / self.thread_count), MAX_SHARES_PER_JOB)
-                total = batch.totals.pop() if batch.totals else np.zeros(projector.length, np.int32)
-                jobs.append(CheckJob(batch.step, shares[-count:], projector, self._opener, total))
+            while shares and (index := next(idle_indexes, None)) is not None:
+                count = min(math.ceil(len(shares) / self._checker_count), MAX_SHARES_PER_JOB)
+                jobs.append(job := CheckJob(batch.step, index, name, basis, shares[-count:]))
                 del shares[-count:]
-                batch.running_job_count += 1
+                batch.jobs[index].append(job)
+                self._busy_indexes.add(index)
         return jobs
 
-    def finish_check(self, job: CheckJob) -> None:
-        if (batch := self._batch) and batch.step == job.step:
-            batch.running_job_count -= 1
-            batch.totals.append(job.total)
-            batch.results |= job.results
+    def finish_check(self, job: CheckJob, result: CheckResult | None) -> None:
+        """result is None if the checker has lost its total. All of its shares of the step then wait again."""
+        self._busy_indexes.remove(index := job.checker_index)
+        if (batch := self._batch) is None or batch.step != job.step:
+            return
+        if result:
+            batch.totals[index] = result.total
+            batch.results |= result.shares
+            return
+        batch.totals.pop(index, None)
+        for lost_job in batch.jobs.pop(index):
+            batch.waiting_shares[lost_job.coordinator_name] += lost_job.shares
+            for each in lost_job.shares:
+                batch.results.pop(each.share.context.member_index, None)
+        batch.failure_count += 1
+        if batch.failure_count > MAX_FAILURES_PER_CHECKER * self._checker_count:
+            self._batch = None
 
     def has_all_inputs(self, request: ReleaseSum) -> bool:
         batch = self._open_batch(request.step)
-        has_bases = batch.waiting_shares.keys() <= batch.projectors.keys()
+        has_bases = batch.waiting_shares.keys() <= batch.bases.keys()
         return has_bases and request.member_indexes <= batch.received_indexes
 
     def is_checking(self, request: ReleaseSum) -> bool:
-        return self._open_batch(request.step).running_job_count > 0
+        self._open_batch(request.step)
+        return bool(self._busy_indexes)
 
     def start_release(self, request: ReleaseSum) -> ReleaseJob:
         """End the step, also if this raises ConflictError."""
         batch = self._open_batch(request.step)
         self._batch = None
-        if batch.running_job_count:
+        if self._busy_indexes:
             raise ConflictError(f"shares of {batch.step} are still being checked")
         if unnamed_indexes := batch.received_indexes - request.member_indexes:
             raise ConflictError(
@@ -125,10 +153,9 @@ class CustodianCore:
             **{index: "INVALID" for index, share in batch.results.items() if not share},
             **{share.context.member_index: "SMALL_GROUP" for share in excluded},
         }
-        _, fingerprint_seed = batch.model or (0, 0)
-        return ReleaseJob(
-            batch.step, fingerprint_seed, request.salt, batch.totals, included, excluded, omissions
-        )
+        fingerprint_seed = next((basis.fingerprint_seed for basis in batch.bases.values()), 0)
+        totals = list(batch.totals.values())
+        return ReleaseJob(batch.step, fingerprint_seed, request.salt, totals, included, excluded, omissions)
 
     def _open_batch(self, step: StepKey) -> StepBatch:
         if step.step > self._latest_steps.get(step.epoch, -1):

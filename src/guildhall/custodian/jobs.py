@@ -1,20 +1,21 @@
-"""The custodian's computations. Each owns the arrays that it changes, so any thread may run it."""
+"""The custodian's computations. Checks may run in other processes of its host, which share arrays with it."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
 from guildhall.accounting.entries import FINGERPRINT_SIZE
 from guildhall.accounting.noise_floor import compute_supplement_weights, scale_deviation
-from guildhall.codecs.shares import Share, create_custodian_share
+from guildhall.codecs.shares import CUSTODIAN_KERNELS, Share, create_custodian_share
+from guildhall.dataplane.arena import Arena, Shared
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.custodian_messages import Omission, ReleasedSum, SealedShare, ShareContext
+from guildhall.formats.wire.custodian_messages import Basis, Omission, ReleasedSum, SealedShare, ShareContext
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.key_streams import expand_mask_bits
-from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
+from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise, prepare_noise
 from guildhall.protection.projections import (
     Floats,
     Projector,
@@ -24,6 +25,14 @@ from guildhall.protection.projections import (
     get_random_rows,
 )
 from guildhall.protection.sealing import SeedOpener, ShareSeeds
+
+
+class SharedBasis(NamedTuple):
+    """See Basis."""
+
+    parameter_count: int
+    fingerprint_seed: int
+    directions: Shared[Vector]
 
 
 class WaitingShare(NamedTuple):
@@ -45,33 +54,63 @@ def expand_share(step: StepKey, context: ShareContext, seeds: ShareSeeds, noisel
     return create_custodian_share(expand_mask_bits(seeds.mask, length), noise, noiseless_share)
 
 
-@dataclass(eq=False)
-class CheckJob:
+def prepare_jobs() -> None:
+    """Call this before forking, so that the children share the code."""
+    prepare_noise()
+    for kernel in CUSTODIAN_KERNELS:
+        kernel.compile_code()
+
+
+class CheckJob(NamedTuple):
     step: StepKey
+    checker_index: int
+    coordinator_name: str
+    basis: SharedBasis
     shares: Sequence[WaitingShare]
-    projector: Projector
-    opener: SeedOpener
-    total: ShareTotal
+
+
+class CheckResult(NamedTuple):
     # By member index. None if the share is refused.
-    results: dict[int, AcceptedShare | None] = field(default_factory=dict)
+    shares: dict[int, AcceptedShare | None]
+    # Has the bits of a ShareTotal: the sum of all shares that the checker has accepted in the step so far.
+    total: Shared[Vector]
 
-    def check_shares(self) -> None:
-        """Set results, and add the accepted shares to total."""
-        self.results = {each.share.context.member_index: self._check_share(*each) for each in self.shares}
 
-    def _check_share(self, sealed: SealedShare, random_seed: bytes) -> AcceptedShare | None:
-        context, length = sealed.context, self.projector.length
+class Checker:
+    """Runs the jobs of one checker_index. It keeps a step's total until it receives a job of another step."""
+
+    def __init__(self, opener: SeedOpener) -> None:
+        self._opener = opener
+        self._arena = Arena()
+        self._step: StepKey | None = None
+
+    def run_job(self, job: CheckJob) -> CheckResult:
+        length, fingerprint_seed, directions = job.basis
+        if job.step != self._step:
+            self._step, self._total = job.step, self._arena.allocate_vector(length)
+            self._total.value.fill(0)
+        projector = Projector(Basis(length, fingerprint_seed, directions.value.data))
+        shares = {
+            each.share.context.member_index: self._check_share(job.step, projector, *each)
+            for each in job.shares
+        }
+        return CheckResult(shares, self._total)
+
+    def _check_share(
+        self, step: StepKey, projector: Projector, sealed: SealedShare, random_seed: bytes
+    ) -> AcceptedShare | None:
+        context, length = sealed.context, projector.length
         try:
-            seeds = self.opener.open_seed(sealed.sealed_seed, self.step, context)
+            seeds = self._opener.open_seed(sealed.sealed_seed, step, context)
         except InvalidInputError:
             return None
         rows = get_random_rows(random_seed, length)
         noiseless_share = rows.allocate_vector()
-        share = expand_share(self.step, context, seeds, noiseless_share[:length])
+        share = expand_share(step, context, seeds, noiseless_share[:length])
         random_products = rows.multiply_vector(noiseless_share) + sealed.random_products
         if (norm := estimate_norm(random_products, length, sealed.max_norm, seeds.rounding_level)) is None:
             return None
-        products = self.projector.add_share(share, context.unit_multiple, self.total)
+        products = projector.add_share(share, context.unit_multiple, self._total.value.view(np.int32))
         return AcceptedShare(context, seeds, np.append(products, context.unit_multiple * norm))
 
 
@@ -82,19 +121,20 @@ class ReleaseJob:
     step: StepKey
     fingerprint_seed: int
     salt: bytes
-    totals: Sequence[ShareTotal]
+    totals: Sequence[Shared[Vector]]
     included: Sequence[AcceptedShare]
     excluded: Sequence[AcceptedShare]
     omissions: dict[int, Omission]
 
     def compute_sum(self) -> None:
-        """Set result."""
+        """Set result. Raises ExpiredHandleError if a checker has meanwhile begun another step."""
         if not self.included:
             self.result = ReleasedSum(self.omissions)
             return
-        total = self.totals[0]
-        for each in self.totals[1:]:
-            total += each
+        total = np.zeros(len(self.totals[0].value), np.int32)
+        for each in self.totals:
+            total += each.value.view(np.int32)
+            each.verify()
         for context, seeds, _ in self.excluded:
             share = expand_share(self.step, context, seeds, np.empty(len(total), np.float32))
             total -= np.int32(context.unit_multiple) * share

@@ -4,25 +4,31 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from guildhall.config import CustodianConfig
 from guildhall.custodian.core import CustodianCore
-from guildhall.custodian.jobs import CheckJob
+from guildhall.custodian.jobs import CheckJob, CheckResult
 from guildhall.formats.wire import custodian_messages as messages
 from guildhall.formats.wire.protocols import CUSTODIAN_PROTOCOL
 from guildhall.transport.rpc import serve_rpc
 from guildhall.transport.tls import PeerIdentity, create_tls_context
 
-# Runs a computation, and leaves the event loop free to send heartbeats.
-RunJob = Callable[[Callable[[], None]], Awaitable[None]]
-
 logger = logging.getLogger(__name__)
 
 
+class JobRunners(NamedTuple):
+    """Both must leave the event loop free to send heartbeats."""
+
+    # See CustodianCore.finish_check.
+    run_check: Callable[[CheckJob], Awaitable[CheckResult | None]]
+    run_release: Callable[[Callable[[], None]], Awaitable[None]]
+
+
 class CustodianServer:
-    def __init__(self, core: CustodianCore, run_job: RunJob, tasks: asyncio.TaskGroup) -> None:
+    def __init__(self, core: CustodianCore, runners: JobRunners, tasks: asyncio.TaskGroup) -> None:
         self._core = core
-        self._run_job = run_job
+        self._runners = runners
         self._tasks = tasks
         self._has_changed = asyncio.Event()
 
@@ -45,8 +51,7 @@ class CustodianServer:
         self._has_changed.set()
 
     async def _run_check(self, job: CheckJob) -> None:
-        await self._run_job(job.check_shares)
-        self._core.finish_check(job)
+        self._core.finish_check(job, await self._runners.run_check(job))
         self._start_checks()
 
     async def _release_sum(self, request: messages.ReleaseSum) -> messages.ReleasedSum:
@@ -55,7 +60,7 @@ class CustodianServer:
                 await self._wait_until(lambda: self._core.has_all_inputs(request))
         await self._wait_until(lambda: not self._core.is_checking(request))
         job = self._core.start_release(request)
-        await self._run_job(job.compute_sum)
+        await self._runners.run_release(job.compute_sum)
         return job.result
 
     async def _wait_until(self, predicate: Callable[[], bool]) -> None:
@@ -64,8 +69,7 @@ class CustodianServer:
             await self._has_changed.wait()
 
 
-async def serve_custodian(config: CustodianConfig, core: CustodianCore, run_job: RunJob) -> None:
-    """A check that raises ends the process, because its total is then unknown."""
+async def serve_custodian(config: CustodianConfig, core: CustodianCore, runners: JobRunners) -> None:
     logger.info("serving on port=%d with session_key=%s", config.port, core.session_key.public_key.hex())
     async with asyncio.TaskGroup() as tasks:
         await serve_rpc(
@@ -75,6 +79,6 @@ async def serve_custodian(config: CustodianConfig, core: CustodianCore, run_job:
             CUSTODIAN_PROTOCOL,
             messages.CustodianRequest,
             ["worker"],
-            CustodianServer(core, run_job, tasks).handle_request,
+            CustodianServer(core, runners, tasks).handle_request,
             messages.CUSTODIAN_IDLE_TIMEOUT_SECONDS,
         )

@@ -45,6 +45,10 @@ class Projector:
         self._directions = list(directions)
         self._signs = _get_fingerprint_signs(basis.fingerprint_seed, length)
 
+    def prepare_kernel(self) -> None:
+        """Call this before forking, so that the children share the code."""
+        _get_projection_kernel(len(self._directions)).compile_code()
+
     def add_share(self, share: Share, unit_multiple: int, total: ShareTotal) -> Floats:
         """Add unit_multiple * share to total. Return its fingerprint, and its product with each direction."""
         kernel = _get_projection_kernel(len(self._directions))

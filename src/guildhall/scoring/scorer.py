@@ -1,13 +1,10 @@
 """The scorer process: runs the jobs of any worker on its host."""
 
 import contextlib
-import gc
 import logging
 import os
 import pickle
 import select
-import signal
-import stat
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -18,6 +15,7 @@ from guildhall.errors import GuildhallError, InvalidInputError, UndefinedLossErr
 from guildhall.formats.wire.peer_messages import SharedDescriptor
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.pipes import JOB_RECORD, REPLY_HEADER, Job, Reply, decode_job_record
+from guildhall.system.child_processes import detach_from_parent
 from guildhall.system.limits import is_limit_error
 from guildhall.system.runtime import exit_with_parent
 
@@ -45,7 +43,7 @@ def run_scorer(
 ) -> None:
     """Serve job_pipes, the first of which has the highest priority, until the parent exits."""
     exit_with_parent(parent_pid)
-    _detach_from_worker()
+    detach_from_parent()
     if is_background:
         os.nice(BACKGROUND_NICENESS)
     # Neither policy preempts the worker that submitted a job, and SCHED_IDLE yields the core as soon as a
@@ -122,15 +120,3 @@ def _read_records(job_pipes: Sequence[int]) -> Iterator[bytes]:
             break
         else:
             poller.poll()
-
-
-def _detach_from_worker() -> None:
-    """Drop the signal handlers and sockets inherited by fork, which would keep closed connections open."""
-    gc.freeze()
-    signal.set_wakeup_fd(-1)
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
-    for number in map(int, os.listdir("/proc/self/fd")):
-        with contextlib.suppress(OSError):
-            if number > 2 and stat.S_ISSOCK(os.fstat(number).st_mode):
-                os.close(number)

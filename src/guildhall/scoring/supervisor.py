@@ -1,23 +1,20 @@
 """Keeps a worker's share of its host's scorer processes running."""
 
 import asyncio
-import contextlib
 import logging
 import math
 import multiprocessing
 import os
 from collections.abc import Mapping
 
-import psutil
-
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.pipes import Priority
 from guildhall.scoring.scorer import WarmUp, run_scorer
+from guildhall.system.child_processes import wait_unless_stopped
 from guildhall.system.computation_runner import ComputationRunner
 
 RESTART_DELAY_SECONDS = 0.2
 START_RETRY_SECONDS = 1.0
-STOP_CHECK_INTERVAL_SECONDS = 0.5
 _BACKGROUND_NAME = "background scorer"
 
 logger = logging.getLogger(__name__)
@@ -69,21 +66,9 @@ async def _supervise_scorer(
         has_exited = asyncio.Event()
         loop.add_reader(process.sentinel, has_exited.set)
         try:
-            await _wait_for_failure(process.pid, has_exited)
+            await wait_unless_stopped(process.pid, has_exited)
         finally:
             loop.remove_reader(process.sentinel)
             process.kill()
         logger.warning("replacing scorer pid=%s, which exited or was stopped", process.pid)
         await asyncio.sleep(RESTART_DELAY_SECONDS)
-
-
-async def _wait_for_failure(pid: int | None, has_exited: asyncio.Event) -> None:
-    """A stop counts at its second check, because a host's processes are resumed one after another."""
-    stopped_check_count = 0
-    while not has_exited.is_set() and stopped_check_count < 2:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(STOP_CHECK_INTERVAL_SECONDS):
-                await has_exited.wait()
-        with contextlib.suppress(psutil.Error, OSError):
-            is_stopped = psutil.Process(pid).status() == psutil.STATUS_STOPPED
-            stopped_check_count = stopped_check_count + 1 if is_stopped else 0

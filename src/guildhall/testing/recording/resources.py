@@ -10,7 +10,7 @@ from msgspec import Struct
 from guildhall.cluster.host import Host
 from guildhall.testing.workload.link_counters import LinkUsage, read_link_usage
 
-CHILD_ROLES = {"worker": "scorer", "ledger": "etcd"}
+CHILD_ROLES = {"worker": "scorer", "ledger": "etcd", "custodian": "custodian"}
 # Reading the proportional set size walks a process's page tables, which is too slow for 2,000 agents.
 MAX_MEASURED_PROCESS_COUNT = 64
 

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import math
 import random
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from unittest.mock import patch
@@ -16,8 +17,8 @@ from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.records import StepRecord
 from guildhall.config import CustodianConfig, TlsConfig
 from guildhall.custodian.core import CustodianCore
-from guildhall.custodian.jobs import ReleaseJob, expand_share
-from guildhall.custodian.server import serve_custodian
+from guildhall.custodian.jobs import Checker, CheckJob, CheckResult, ReleaseJob, expand_share
+from guildhall.custodian.server import JobRunners, serve_custodian
 from guildhall.formats.wire.custodian_messages import ReleasedSum, ReleaseSum
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
@@ -32,6 +33,8 @@ CUSTODIAN_KEY = format_custodian_key(AUTHORITY.key.public_key())
 # The lowest floor, in samples. It exceeds 8 visits of the smallest quotas, and a node has as many rows.
 MIN_SAMPLE_COUNT = 24
 MAX_CHECK_SECONDS = 0.03
+# At most one checker fails in a step, so that the step still succeeds.
+CHECKER_FAILURE_PROBABILITY = 0.05
 
 
 class ReleaseLog:
@@ -73,7 +76,7 @@ class ReleaseLog:
 
 class _ObservedCore(CustodianCore):
     def __init__(self, process: Process, log: ReleaseLog) -> None:
-        super().__init__(AUTHORITY.key, thread_count=2)
+        super().__init__(AUTHORITY.key, checker_count=2)
         self._process = process
         self._log = log
 
@@ -93,14 +96,27 @@ class _ObservedRelease(ReleaseJob):
 
 
 async def run_custodian(process: Process, tls: TlsConfig, port: int, log: ReleaseLog) -> None:
-    async def run_job(compute: Callable[[], None]) -> None:
-        await asyncio.sleep(process.scheduler.random.uniform(0, MAX_CHECK_SECONDS))
+    core, generator = _ObservedCore(process, log), process.scheduler.random
+    checkers: defaultdict[int, Checker] = defaultdict(lambda: Checker(core.opener))
+    failed_steps: set[StepKey] = set()
+
+    async def run_check(job: CheckJob) -> CheckResult | None:
+        await asyncio.sleep(generator.uniform(0, MAX_CHECK_SECONDS))
+        result = checkers[job.checker_index].run_job(job)
+        if job.step in failed_steps or generator.random() >= CHECKER_FAILURE_PROBABILITY:
+            return result
+        failed_steps.add(job.step)
+        del checkers[job.checker_index]
+        return None
+
+    async def run_release(compute: Callable[[], None]) -> None:
+        await asyncio.sleep(generator.uniform(0, MAX_CHECK_SECONDS))
         compute()
 
     config = CustodianConfig(
         name=process.name, tls=tls, port=port, authority_file=Path(), authority_key_file=Path()
     )
-    await serve_custodian(config, _ObservedCore(process, log), run_job)
+    await serve_custodian(config, core, JobRunners(run_check, run_release))
 
 
 @contextlib.contextmanager
