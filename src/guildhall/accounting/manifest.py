@@ -1,5 +1,6 @@
 """The fixed definition of a cooperative, and the policies that its operator can change."""
 
+import functools
 import math
 from collections.abc import Iterable
 from typing import Annotated, Literal
@@ -52,7 +53,7 @@ class Task(Struct, frozen=True, forbid_unknown_fields=True):
         return self.kind == "masked-token"
 
 
-class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
     """How a process builds the model from locally installed code."""
 
     # "standin", "huggingface" or "package.module:function".
@@ -86,12 +87,12 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             return labelled_tasks[0].name
         return next((task.name for task in labelled_tasks if task.is_default is True), "")
 
-    @property
+    @functools.cached_property
     def masked_task_index(self) -> int:
         """Without such a task, this is len(tasks), which no valid sample has."""
         return next((index for index, task in enumerate(self.tasks) if task.is_masked), len(self.tasks))
 
-    @property
+    @functools.cached_property
     def has_masked_task(self) -> bool:
         return self.masked_task_index < len(self.tasks)
 

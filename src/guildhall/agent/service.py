@@ -117,12 +117,15 @@ class AgentService:
         self._send_reply(connection, ping, Pong(ping.send_time), time.monotonic())
 
     def _answer_inline(self, connection: Connection, request: Message) -> bool:
-        """Answer request if it is a short pass or a ModelUpdate, and return whether it was.
+        """Answer request if it is a short pass, a Ping or a ModelUpdate, and return whether it was.
 
         An agent wakes with cold caches, so creating and scheduling a task would take about 0.2 ms.
         """
         if isinstance(request, ModelUpdate):
             self._runner.receive_model(request)
+            return True
+        if isinstance(request, Ping):
+            self._answer_ping(connection, request)
             return True
         if (
             not isinstance(request, VisitRequest)

@@ -43,9 +43,5 @@ def prefers_local_visits(shapes: Mapping[str, tuple[int, ...]], codec: VisitCode
 
 
 def derive_weights_seed(manifest_seed: int, step: int) -> int:
-    """All nodes of a step receive the same weights, so a worker rounds them once."""
+    """All nodes of a step receive the same weights. A gradient is rounded with its visit's dropout seed."""
     return derive_seed("rounded-weights", manifest_seed, step)
-
-
-def derive_gradient_seed(dropout_seed: int) -> int:
-    return derive_seed("rounded-gradient", dropout_seed)

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from guildhall.codecs.visits import create_parameter_codecs, derive_gradient_seed
+from guildhall.codecs.visits import create_parameter_codecs
 from guildhall.data.batch import Batch
 from guildhall.formats.entries import Codec
 from guildhall.formats.weights import Vector
@@ -45,7 +45,7 @@ def repeat_visit(
     node_codec = codecs.encoder if len(node_part) == size else codecs.model
     gradients = []
     for bias in biases:
-        data = node_codec.encode_vector(node_part, derive_gradient_seed(dropout_seed), bias)
+        data = node_codec.encode_vector(node_part, dropout_seed, bias)
         gradients.append(worker_part.copy())
         gradients[-1][: len(node_part)] += node_codec.decode_vector("gradient", data)
     return gradients

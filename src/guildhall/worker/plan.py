@@ -32,10 +32,6 @@ class StepPlan:
     def permutation_seed(self) -> int:
         return derive_permutation_seed(self.control.manifest.seed, self.message.key.epoch)
 
-    @functools.cached_property
-    def has_masked_task(self) -> bool:
-        return self.control.manifest.model.has_masked_task
-
     def filter_visited_members(self, members: Iterable[Member]) -> Iterator[Member]:
         return (member for member in members if not self.message.reasons[member.index])
 

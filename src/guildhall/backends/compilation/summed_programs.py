@@ -1,6 +1,7 @@
 """Programs with a per-sample output and then a summed one, which run one sample at a time."""
 
-from collections.abc import Sequence
+import threading
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -20,6 +21,8 @@ from guildhall.errors import InvalidInputError
 MAX_SAVED_BYTES = 8 << 20
 # The factors of more samples would leave the L2 cache while they are summed.
 MAX_CHUNK_SIZE = 128
+# With cold caches, allocating and checking the buffers takes as long as a sample or two of a small model.
+MAX_PREPARED_SAMPLE_COUNT = 32
 # Saving a buffer of up to this many elements costs less than any kernel.
 MAX_SMALL_BUFFER_SIZE = 256
 
@@ -30,8 +33,8 @@ class _Signature:
     def __init__(self, graph: Graph, samples: Sequence[Buffer]) -> None:
         (self.output, shape), (self.total, _) = graph.output_shapes.items()
         self.inputs = [graph.weights, *samples, *graph.dropout_masks]
-        self._dtype = graph.dtype
-        self._dropout_masks = graph.dropout_masks
+        self.dtype = graph.dtype
+        self.dropout_masks = graph.dropout_masks
         self._sample_shape = shape[1:]
 
     def create_arrays(
@@ -39,14 +42,22 @@ class _Signature:
     ) -> list[FloatArray]:
         """Return an array for each of inputs, which may be the argument itself, and then for output."""
         sample_count = len(samples[0])
-        masks = draw_dropout_masks(self._dropout_masks, sample_count, dropout_seed)
+        masks = draw_dropout_masks(self.dropout_masks, sample_count, dropout_seed)
         arrays = []
         for buffer, values in zip(self.inputs, (weights, *samples, *masks), strict=True):
             size = buffer.size * sample_count if buffer.is_per_sample else buffer.size
             if values.size != size or not sample_count:
                 raise InvalidInputError(f"an array has shape={values.shape}; expected {size=} and a sample")
-            arrays.append(np.ascontiguousarray(values, self._dtype))
-        return [*arrays, np.empty((sample_count, *self._sample_shape), self._dtype)]
+            arrays.append(np.ascontiguousarray(values, self.dtype))
+        return [*arrays, np.empty((sample_count, *self._sample_shape), self.dtype)]
+
+
+class _PreparedCall(threading.local):
+    # Of the arguments.
+    shapes: Sequence[tuple[int, ...]] = ()
+    # The per-sample inputs, and then the output.
+    arrays: list[FloatArray]
+    compute_total: Callable[[FloatArray, FloatArray | None], FloatArray]
 
 
 class SummedProgram:
@@ -57,6 +68,7 @@ class SummedProgram:
         parameters = [*signature.inputs, signature.output]
         self._function = SummedFunction(_optimize_graph(graph, target), parameters, signature.total, target)
         self._chunk_size = _choose_chunk_size(self._function, target)
+        self._prepared = _PreparedCall()
 
     def run_first_pass(
         self, weights: FloatArray, samples: Sequence[NDArray[Any]], dropout_seed: int
@@ -77,6 +89,8 @@ class SummedProgram:
         total: FloatArray | None = None,
     ) -> list[FloatArray]:
         """Return both outputs. If total is given, it receives the summed one."""
+        if len(samples[0]) <= min(self._chunk_size, MAX_PREPARED_SAMPLE_COUNT):
+            return self._run_prepared(weights, samples, dropout_seed, total)
         arrays = self._signature.create_arrays(weights, samples, dropout_seed)
         first_chunk, *other_chunks = _split_chunks(arrays, self._chunk_size)
         total = self._sum_chunk(first_chunk, total)
@@ -86,6 +100,27 @@ class SummedProgram:
 
     def bind(self, *samples: NDArray[Any]) -> "BoundSummedProgram":
         return BoundSummedProgram(self, samples)
+
+    def _run_prepared(
+        self,
+        weights: FloatArray,
+        samples: Sequence[NDArray[Any]],
+        dropout_seed: int,
+        total: FloatArray | None,
+    ) -> list[FloatArray]:
+        """Reuse the buffers of this thread's previous call, if the shapes are the same."""
+        signature, prepared = self._signature, self._prepared
+        shapes = [values.shape for values in (weights, *samples)]
+        if shapes != prepared.shapes:
+            arrays = [array.copy() for array in signature.create_arrays(weights, samples, dropout_seed)[1:]]
+            prepared.compute_total = self._function.bind_samples(arrays)
+            prepared.shapes, prepared.arrays = shapes, arrays
+        else:
+            masks = draw_dropout_masks(signature.dropout_masks, len(samples[0]), dropout_seed)
+            for array, values in zip(prepared.arrays, (*samples, *masks), strict=False):
+                array[...] = values
+        total = prepared.compute_total(np.ascontiguousarray(weights, signature.dtype), total)
+        return [prepared.arrays[-1].copy(), total]
 
     def _sum_chunk(self, arrays: list[FloatArray], total: FloatArray | None) -> FloatArray:
         sample_count = len(arrays[-1])

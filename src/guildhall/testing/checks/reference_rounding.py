@@ -97,7 +97,7 @@ def round_gradient(
     gradient: NDArray[Any], tensor_lengths: Iterable[int], dropout_seed: int
 ) -> tuple[Vector64, Alternatives]:
     """gradient may end before the last tensor. Its dtype is the precision of the arithmetic."""
-    return _round_vector(gradient, tensor_lengths, _derive_seed(f"rounded-gradient/{dropout_seed}"))
+    return _round_vector(gradient, tensor_lengths, dropout_seed)
 
 
 def _derive_seed(text: str) -> int:
