@@ -9,9 +9,9 @@ import time
 import numpy as np
 import typer
 
+from guildhall.codecs.shares import prepare_shares
 from guildhall.custodian.checker_processes import CheckerProcesses
 from guildhall.custodian.core import CustodianCore
-from guildhall.custodian.jobs import prepare_jobs
 from guildhall.custodian.server import CustodianServer, JobRunners
 from guildhall.formats.wire import custodian_messages as messages
 from guildhall.formats.wire.step_messages import StepKey
@@ -59,7 +59,7 @@ def measure_throughput(
     configure_allocator()
     authority = Authority.create("custodian")
     core = CustodianCore(authority.key, checker_count)
-    prepare_jobs()
+    prepare_shares()
     runners = JobRunners(CheckerProcesses(core.opener).run_check, asyncio.to_thread)
     custodian_key = sealing.format_custodian_key(authority.key.public_key())
     sealers = [sealing.SeedSealer(core.session_key, custodian_key) for _ in range(share_count)]

@@ -17,6 +17,7 @@ from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.noise_floor import get_min_sample_count
 from guildhall.codecs import shares
+from guildhall.codecs.noise import Noise
 from guildhall.data.batch import Batch
 from guildhall.learning import curvature
 from guildhall.learning.step_scoring import evaluate_part
@@ -76,8 +77,8 @@ class ProtectedStep:
         share_format = shares.choose_share_format(
             self._training.policy.learning_rate, self.batch_size, len(private), 0
         )
-        noise = np.float32(share_format.noise_deviation) * self._generator.standard_normal(
-            len(units), np.float32
+        noise = Noise(
+            self._generator.integers(1 << 16, size=len(units), dtype=np.uint16), share_format.noise_deviation
         )
         mask_bits = expand_mask_bits(self._generator.bytes(32), len(units))
         rounded = shares.round_with_noise(units.astype(np.float32), noise, share_format.unit_multiple)
@@ -88,7 +89,9 @@ class ProtectedStep:
             "operator: products": self.operator_basis @ (units @ self.operator_basis),
             "operator: sum": released_sum,
             "operator: sum minus a retry without the member": released_sum - self.sum_peers(self.batch_size),
-            "custodian: mask": shares.create_custodian_share(mask_bits, noise, np.empty_like(noise)),
+            "custodian: mask": shares.create_custodian_share(
+                mask_bits, noise, np.empty(len(units), np.float32)
+            ),
             "custodian: products": self.custodian_basis @ (units @ self.custodian_basis),
         }
         return {name: np.asarray(view, np.float64) for name, view in views.items()}

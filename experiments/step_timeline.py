@@ -96,10 +96,13 @@ def describe_steps(steps: list[dict[str, list[Event]]]) -> Iterator[str]:
             "Reply or timeout": [visit["reply"] for visit in visits],
             "Verdict": [visit["verdict"] for visit in visits],
             "Worker has all verdicts": [event["end"] for event in events["collect"]],
+            "Protected sum requested": [event["start"] for event in events["release"]],
+            "Protected sum received": [event["end"] for event in events["release"]],
             "Worker has the next model": [event["end"] for event in events["step"]],
         } | {f"Leader: {name}": [events[name][0]["end"]] for name in ("scoring_wait", "store", "commit")}
         for name, times in end_times.items():
-            phases[name].append(np.quantile(times, QUANTILES) - start_time)
+            if times:
+                phases[name].append(np.quantile(times, QUANTILES) - start_time)
         for visit in visits[: len(visits) * 9 // 10]:
             if visit["attempt"] == 0:
                 for name, seconds in split_visit(visit, start_time).items():

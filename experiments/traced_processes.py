@@ -77,6 +77,9 @@ def trace_worker() -> None:
     def write_step(arguments: tuple[Any, ...], _: Any, start_time: float) -> None:
         write_event("step", step=arguments[1].step, start=start_time)
 
+    def write_release(arguments: tuple[Any, ...], _: Any, start_time: float) -> None:
+        write_event("release", step=arguments[0]._plan.key.step, start=start_time)
+
     run_job = pkgutil.resolve_name(target := "guildhall.scoring.scorer._Scorer.run_job")
 
     def trace_job(scorer: Any, job: Any) -> None:
@@ -89,6 +92,7 @@ def trace_worker() -> None:
     observe_calls(f"{package}.shard.Shard.start_visit", record_visit_start)
     observe_calls(f"{package}.updates.ShardUpdates.filter_gradient", record_verdict, is_async=True)
     observe_calls(f"{package}.collection.GradientCollector.collect_step", write_visits, is_async=True)
+    observe_calls(f"{package}.release.SumRelease.request_sum", write_release, is_async=True)
     observe_calls(f"{package}.training.EpochTrainer._run_step", write_step, is_async=True)
 
 

@@ -7,9 +7,10 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.codecs import shares
+from guildhall.codecs.noise import Noise
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.key_streams import create_seed, expand_key_stream, expand_mask_bits
-from guildhall.protection.noise import compute_noise_deviation, expand_noise
+from guildhall.protection.noise import compute_noise_deviation, draw_noise
 from guildhall.protection.projections import NORM_TOLERANCE_FACTOR, Projector, RandomRows, estimate_norm
 from guildhall.worker.custodian_links import STEPS_PER_RANDOM_SEED
 from tests.support.protection import create_basis
@@ -21,12 +22,12 @@ SETTINGS = list(
 
 
 def create_noise(deviation, length=LENGTH):
-    return expand_noise(bytes(32), StepKey(1, 1), 0, length, deviation)
+    return draw_noise(bytes(32), StepKey(1, 1), 0, length, deviation)
 
 
 def split_update(update, noise, unit, mask_bits):
     worker_share = shares.subtract_mask(shares.round_with_noise(update, noise, unit), mask_bits)
-    return worker_share, shares.create_custodian_share(mask_bits, noise, np.empty_like(noise))
+    return worker_share, shares.create_custodian_share(mask_bits, noise, np.empty_like(update))
 
 
 def test_shares_add_up_to_the_rounded_update_with_its_noise_in_every_setting():
@@ -40,7 +41,7 @@ def test_shares_add_up_to_the_rounded_update_with_its_noise_in_every_setting():
         units = np.add(*split_update(update, noise, unit, mask_bits), dtype=np.int64)
 
         assert (unit * units == update).all(), setting
-        assert np.abs(update - original - unit * noise).max() <= 0.501 * unit, setting
+        assert np.abs(update - original - unit * noise.compute_vector()).max() <= 0.501 * unit, setting
         assert share_format.noise_deviation * unit >= deviation * (1 - 1e-12), setting
         assert share_format.noise_deviation <= min(1.5 * math.sqrt(setting[2]), 8), setting
         assert math.frexp(share_format.step_unit)[0] == 0.5
@@ -58,12 +59,13 @@ def test_rounding_keeps_an_update_that_is_far_below_one_unit(discount):
 
 @pytest.mark.parametrize("mask_byte", [0, 255])
 def test_element_out_of_range_is_limited_in_the_update_and_in_its_shares(mask_byte):
-    update, noise = np.array([1e38, -1e38, 4096, 3], np.float32), np.array([34, -34, 0, 0], np.float32)
+    update = np.array([1e38, -1e38, 4096, 3], np.float32)
+    noise = Noise(np.array([65535, 0, 32768, 32768], np.uint16), shares.MAX_NOISE_UNITS)
     mask_bits = np.full((3, 4), 257 * mask_byte, np.uint16)
 
     units = np.add(*split_update(update, noise, 0.5, mask_bits), dtype=np.int64)
 
-    assert units.tolist() == (2 * update).tolist() == [4129, -4129, 4095, 6]
+    assert units.tolist() == (2 * update).tolist() == [4130, -4130, 4095, 6]
 
 
 @pytest.mark.parametrize("byte_count", [0, 5, 32, 33, 100_003])

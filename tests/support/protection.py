@@ -20,7 +20,7 @@ from guildhall.formats.wire.custodian_messages import (
 )
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.key_streams import create_seed, expand_mask_bits
-from guildhall.protection.noise import expand_noise
+from guildhall.protection.noise import draw_noise
 from guildhall.protection.projections import Projector, RandomRows, compute_rounding_level
 from guildhall.protection.sealing import SeedSealer, ShareSeeds, format_custodian_key
 from guildhall.transport.certificates import Authority
@@ -65,7 +65,7 @@ class Submission:
             context = ShareContext(
                 index, 10**6, 8 * 10**6, deviation, multiple, deviation / multiple, min_counts[index % 3]
             )
-            noise = expand_noise(NOISE_SEED, step, index, length, context.noise_deviation)
+            noise = draw_noise(NOISE_SEED, step, index, length, context.noise_deviation)
             units = round_with_noise(update, noise, multiple)
             share = subtract_mask(units, expand_mask_bits(seeds.mask, length))
             self.products.append(Projector(self.basis).add_share(share, multiple, self.totals[index]))

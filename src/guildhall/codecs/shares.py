@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from guildhall.accounting.noise_floor import compute_deviation, compute_weight
 from guildhall.backends.vector_kernels import Array, Block, Input, Output, Scalar, define_kernel
 from guildhall.backends.vector_lanes import Lanes
+from guildhall.codecs.noise import NOISE_PARAMETERS, Noise, get_quantiles, load_noise
 from guildhall.formats.weights import Vector
 
 Share = NDArray[np.int16]
@@ -73,13 +74,13 @@ def choose_share_format(
     return ShareFormat(step_unit, multiple, max(deviation / step_unit / multiple, MIN_NOISE_UNITS))
 
 
-def round_with_noise(update: Vector, noise: Vector, unit: float, bias: float = 0.0) -> Share:
+def round_with_noise(update: Vector, noise: Noise, unit: float, bias: float = 0.0) -> Share:
     """Overwrite the finite update with the tensor that is filtered and applied. noise is in units.
 
     Returns that tensor in units, minus the rounded noise. A bias, in units, moves the rounding boundaries.
     """
     units = np.empty(len(update), np.int16)
-    _round_with_noise(update, units, noise, 1 / unit, unit, bias)
+    _round_with_noise(update, units, *noise.list_arguments(), 1 / unit, unit, bias)
     return units
 
 
@@ -89,14 +90,21 @@ def subtract_mask(units: Share, mask_bits: MaskBits) -> Share:
     return units
 
 
-def create_custodian_share(mask_bits: MaskBits, noise: Vector, noiseless_share: Vector) -> Share:
+def create_custodian_share(mask_bits: MaskBits, noise: Noise, noiseless_share: Vector) -> Share:
     """Also write the share minus the unrounded noise to noiseless_share.
 
     With the worker's share, that adds to the update plus an independent error of ROUNDING_VARIANCE.
     """
-    share = np.empty(len(noise), np.int16)
-    _create_custodian_share(share, noiseless_share, noise, *mask_bits)
+    share = np.empty(len(noiseless_share), np.int16)
+    _create_custodian_share(share, noiseless_share, *noise.list_arguments(), *mask_bits)
     return share
+
+
+def prepare_shares() -> None:
+    """Call this before forking, so that the children share the code and the table."""
+    get_quantiles()
+    for kernel in _round_with_noise, _subtract_mask, _create_custodian_share:
+        kernel.compile_code()
 
 
 def _load_mask(terms: tuple[Array, ...]) -> Lanes:
@@ -109,13 +117,21 @@ def _load_mask(terms: tuple[Array, ...]) -> Lanes:
 _MASK_INPUTS = [Input(np.uint16)] * len(MASK_TERM_BITS)
 
 
-@define_kernel(Output(np.float32), Output(np.int16), Input(np.float32), *[Scalar(np.float32)] * 3)
+@define_kernel(Output(np.float32), Output(np.int16), *NOISE_PARAMETERS, *[Scalar(np.float32)] * 3)
 def _round_with_noise(
-    _: Block, update: Array, units: Array, noise: Array, inverse_unit: Lanes, unit: Lanes, bias: Lanes
+    _: Block,
+    update: Array,
+    units: Array,
+    indexes: Array,
+    quantiles: Array,
+    deviation: Lanes,
+    inverse_unit: Lanes,
+    unit: Lanes,
+    bias: Lanes,
 ) -> None:
-    noise_values = noise.load()
-    rounded_noise = noise_values.rint()
-    difference = (update.load() * inverse_unit + noise_values + bias).rint() - rounded_noise
+    noise = load_noise(indexes, quantiles, deviation)
+    rounded_noise = noise.rint()
+    difference = (update.load() * inverse_unit + noise + bias).rint() - rounded_noise
     difference = difference.minimum(MAX_UNITS).maximum(-MAX_UNITS)
     units.store(difference.astype(np.int16))
     update.store((difference + rounded_noise) * unit)
@@ -126,15 +142,17 @@ def _subtract_mask(_: Block, units: Array, *terms: Array) -> None:
     units.store(units.load() - _load_mask(terms))
 
 
-@define_kernel(Output(np.int16), Output(np.float32), Input(np.float32), *_MASK_INPUTS)
+@define_kernel(Output(np.int16), Output(np.float32), *NOISE_PARAMETERS, *_MASK_INPUTS)
 def _create_custodian_share(
-    _: Block, share: Array, noiseless_share: Array, noise: Array, *terms: Array
+    _: Block,
+    share: Array,
+    noiseless_share: Array,
+    indexes: Array,
+    quantiles: Array,
+    deviation: Lanes,
+    *terms: Array,
 ) -> None:
-    noise_values = noise.load()
-    values = _load_mask(terms).astype(np.float32) + noise_values.rint()
+    noise = load_noise(indexes, quantiles, deviation)
+    values = _load_mask(terms).astype(np.float32) + noise.rint()
     share.store(values.astype(np.int16))
-    noiseless_share.store(values - noise_values)
-
-
-NODE_KERNELS = _round_with_noise, _subtract_mask
-CUSTODIAN_KERNELS = (_create_custodian_share,)
+    noiseless_share.store(values - noise)

@@ -8,14 +8,14 @@ import numpy as np
 
 from guildhall.accounting.entries import FINGERPRINT_SIZE
 from guildhall.accounting.noise_floor import compute_supplement_weights, scale_deviation
-from guildhall.codecs.shares import CUSTODIAN_KERNELS, Share, create_custodian_share
+from guildhall.codecs.shares import Share, create_custodian_share
 from guildhall.dataplane.arena import Arena, Shared
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.custodian_messages import Basis, Omission, ReleasedSum, SealedShare, ShareContext
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.key_streams import expand_mask_bits
-from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise, prepare_noise
+from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, draw_noise, expand_noise
 from guildhall.protection.projections import (
     Floats,
     Projector,
@@ -50,15 +50,8 @@ class AcceptedShare(NamedTuple):
 def expand_share(step: StepKey, context: ShareContext, seeds: ShareSeeds, noiseless_share: Vector) -> Share:
     """See create_custodian_share."""
     length = len(noiseless_share)
-    noise = expand_noise(seeds.noise, step, context.member_index, length, context.noise_deviation)
+    noise = draw_noise(seeds.noise, step, context.member_index, length, context.noise_deviation)
     return create_custodian_share(expand_mask_bits(seeds.mask, length), noise, noiseless_share)
-
-
-def prepare_jobs() -> None:
-    """Call this before forking, so that the children share the code."""
-    prepare_noise()
-    for kernel in CUSTODIAN_KERNELS:
-        kernel.compile_code()
 
 
 class CheckJob(NamedTuple):

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from guildhall.accounting.entries import Status
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.noise_floor import count_floor_samples
-from guildhall.codecs.shares import NODE_KERNELS, compute_step_unit, subtract_mask
+from guildhall.codecs.shares import compute_step_unit, subtract_mask
 from guildhall.formats.entries import DISCOUNT_SCALE, Codec
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import ShareReply, ShareRequest, VetoReply
@@ -13,19 +13,11 @@ from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.update import UpdateBuilder
 from guildhall.learning.verdict import Verdict
 from guildhall.protection.key_streams import create_seed, expand_mask_bits
-from guildhall.protection.noise import prepare_noise
 from guildhall.protection.noise_keys import create_noise_seed
 from guildhall.protection.projections import compute_rounding_level
 from guildhall.protection.sealing import SeedSealer, ShareSeeds
 from guildhall.protection.shares import create_share_context
 from guildhall.protection.updates import UpdateNoise, create_update
-
-
-def prepare_splitting() -> None:
-    """Call this before forking, so that the children share the code."""
-    prepare_noise()
-    for kernel in NODE_KERNELS:
-        kernel.compile_code()
 
 
 class ShareSplitter:

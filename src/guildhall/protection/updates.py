@@ -5,12 +5,13 @@ from typing import NamedTuple
 import numpy as np
 
 from guildhall.codecs.int32_shares import round_to_unit
+from guildhall.codecs.noise import Noise
 from guildhall.codecs.shares import Share, choose_share_format, round_with_noise
 from guildhall.formats.entries import DISCOUNT_SCALE, Codec
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.update import UpdateBuilder, UpdateNorms
-from guildhall.protection.noise import compute_noise_deviation, expand_noise
+from guildhall.protection.noise import compute_noise_deviation, draw_noise
 
 
 class UpdateNoise(NamedTuple):
@@ -20,8 +21,8 @@ class UpdateNoise(NamedTuple):
     # See UpdateBuilder.scale_gradient.
     floor_sample_count: int
 
-    def expand_vector(self, length: int, deviation: float) -> Vector:
-        return expand_noise(self.seed, self.step, self.member_index, length, deviation)
+    def draw_noise(self, length: int, deviation: float) -> Noise:
+        return draw_noise(self.seed, self.step, self.member_index, length, deviation)
 
 
 class CreatedUpdate(NamedTuple):
@@ -55,12 +56,12 @@ def create_update(
     arguments = builder.learning_rate, builder.batch_size, sample_count, discount
     if noise and codec == Codec.INT16_SHARES:
         share_format = choose_share_format(*arguments)
-        noise_units = noise.expand_vector(len(gradient), share_format.noise_deviation)
+        noise_units = noise.draw_noise(len(gradient), share_format.noise_deviation)
         return CreatedUpdate(norms, round_with_noise(gradient, noise_units, share_format.unit, bias))
     if int32_unit:
         round_to_unit(gradient, int32_unit)
     if noise:
-        noise_vector = noise.expand_vector(len(gradient), compute_noise_deviation(*arguments))
+        noise_vector = noise.draw_noise(len(gradient), compute_noise_deviation(*arguments)).compute_vector()
         if int32_unit:
             round_to_unit(noise_vector, int32_unit)
         gradient += noise_vector
