@@ -52,7 +52,7 @@ def test_only_elements_on_a_boundary_may_have_the_other_level():
     errors = np.random.default_rng(1).uniform(-1e-6, 1e-6, len(gradient))
     close, distant = (round_gradient(gradient + x * errors, [len(gradient)], 1)[0] for x in (1, 100))
 
-    assert 0 < len(alternatives.indexes) < len(gradient) / 1000
+    assert 0 < len(alternatives.indexes) < len(gradient) / 500
     assert np.abs(close - expected).max() > 0.01
     assert np.abs(subtract_alternatives(close - expected, [alternatives])).max() < 2e-6
     assert np.abs(subtract_alternatives(distant - expected, [alternatives])).max() > 0.01

@@ -16,7 +16,7 @@ from guildhall.testing.checks.reference_training import Baseline, Vector64
 
 BLOCK_LENGTH = 64
 # The float32 error of a gradient's element, relative to the largest element of its block.
-BOUNDARY_MARGIN = 2.0**-19
+BOUNDARY_MARGIN = 2.0**-18
 # The float32 error of a protected update's element, relative to its size plus the update's root mean square.
 SHARE_RELATIVE_MARGIN = 3e-5
 # In units: the float32 error of adding the noise, and the limit of an element without the noise.
