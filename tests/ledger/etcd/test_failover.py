@@ -1,11 +1,14 @@
 import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, patch
 
 from msgspec.structs import replace
 
 from guildhall.ledger.etcd.failover import LeaderFailover
-from guildhall.ledger.etcd.gateway import create_session
+from guildhall.ledger.etcd.gateway import MemberStatus, ResponseHeader, create_session
 from guildhall.transport.tls import create_tls_context
-from tests.support.etcd import create_replica_endpoint, with_etcd_cluster
+from tests.support.coroutines import run_async
+from tests.support.etcd import EtcdCluster, create_replica_endpoint, with_etcd_cluster
 
 
 async def replace_leader(cluster, *unreachable_indexes):
@@ -31,3 +34,30 @@ async def test_election_starts_only_if_a_reachable_majority_has_no_leader(cluste
     assert await replace_leader(cluster, follower_indexes[0]) == leader_index
     assert await replace_leader(cluster, leader_index) in follower_indexes
     await cluster.increment_counter()
+
+
+@run_async
+async def test_second_candidate_campaigns_in_the_term_that_the_first_one_lost(tmp_path):
+    """The first has the shorter log. As in etcd, a status shows the term of the last applied entry."""
+    topology = EtcdCluster(tmp_path).topology
+    followers = list(topology.replicas[:2])
+    raft = SimpleNamespace(term=7, leader=0)
+
+    async def read_statuses(_):
+        return {
+            replica: MemberStatus(ResponseHeader(member_id=index + 1), "3.4", raft.leader, term=7)
+            for index, replica in enumerate(followers)
+        }
+
+    async def start_campaign(replica, status, term):
+        if term >= raft.term:
+            raft.term, raft.leader = term + 1, status.header.member_id * (replica == followers[1])
+
+    failover = LeaderFailover(None, topology, latency_seconds=0, start_task=asyncio.create_task)
+    with patch.multiple(
+        failover,
+        _list_reachable_replicas=AsyncMock(return_value=followers),
+        _read_statuses=read_statuses,
+        _start_campaign=start_campaign,
+    ):
+        assert await failover.replace_leader() == followers[1]

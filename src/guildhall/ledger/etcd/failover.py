@@ -21,8 +21,9 @@ from guildhall.ledger.etcd.protobuf import encode_fields
 # A member counts as unreachable after this time, plus the round trips of a new TLS connection and a request.
 MIN_ANSWER_TIMEOUT_SECONDS = 0.04
 ANSWER_ROUND_TRIP_COUNT = 4
-# A candidate has lost if it does not lead this long, plus two transactions, after all members saw its term.
+# A candidate has lost if it does not lead this long, plus two transactions. Each loss doubles that.
 MIN_CAMPAIGN_TIMEOUT_SECONDS = 0.08
+MAX_CAMPAIGNS_PER_MEMBER = 2
 # In units of Topology.failure_timeout_seconds. A slow member needs several of its stalls for a handshake.
 REQUEST_TIMEOUT_FACTOR = 5
 POLL_INTERVAL_SECONDS = 0.005
@@ -76,10 +77,15 @@ class LeaderFailover:
         with contextlib.suppress(GuildhallError, aiohttp.ClientError, OSError):
             statuses = await self._read_statuses(replicas)
             # All clients try the same order. A candidate loses if its log is shorter than a voter's.
-            for candidate in sorted(replicas, key=lambda replica: -statuses[replica].commit_index):
+            candidates = sorted(replicas, key=lambda replica: -statuses[replica].commit_index)
+            # A status has the term of the last applied entry, so it does not show a lost election.
+            first_term = max(status.term for status in statuses.values())
+            for index, candidate in enumerate(MAX_CAMPAIGNS_PER_MEMBER * candidates):
                 if not (self.is_obsolete or _find_leader(statuses)):
-                    await self._start_campaign(candidate, statuses[candidate])
-                    statuses = await self._wait_for_leader(replicas, statuses[candidate].term)
+                    await self._start_campaign(candidate, statuses[candidate], first_term + index)
+                    statuses = await self._wait_for_leader(
+                        replicas, self._campaign_timeout_seconds * 2**index
+                    )
             return _find_leader(statuses)
         return None
 
@@ -119,11 +125,11 @@ class LeaderFailover:
         statuses = await asyncio.gather(*(gateway.read_status() for gateway in gateways))
         return dict(zip(replicas, statuses, strict=True))
 
-    async def _start_campaign(self, replica: ReplicaEndpoint, status: MemberStatus) -> None:
-        """The member ignores the message once its term has passed, so concurrent clients start one."""
-        logger.warning("etcd has no reachable leader in term=%d; %s campaigns", status.term, replica.name)
+    async def _start_campaign(self, replica: ReplicaEndpoint, status: MemberStatus, term: int) -> None:
+        """The member ignores the message once term has passed, so concurrent clients start one."""
+        logger.warning("etcd has no reachable leader in term=%d; %s campaigns", term, replica.name)
         member_id = status.header.member_id
-        message = encode_fields({1: _TIMEOUT_NOW, 2: member_id, 4: status.term})  # raftpb.Message
+        message = encode_fields({1: _TIMEOUT_NOW, 2: member_id, 4: term})  # raftpb.Message
         url = f"https://{format_address(replica.host, replica.etcd_peer_port)}/raft"
         headers = {"X-Etcd-Cluster-ID": f"{status.header.cluster_id:x}", "X-Server-Version": status.version}
         async with (
@@ -132,13 +138,10 @@ class LeaderFailover:
         ):
             pass
 
-    async def _wait_for_leader(self, replicas: list[ReplicaEndpoint], previous_term: int) -> _Statuses:
-        """A second candidate that has not seen the new term yet would split the vote, so wait for that."""
+    async def _wait_for_leader(self, replicas: list[ReplicaEndpoint], timeout_seconds: float) -> _Statuses:
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + self._topology.failure_timeout_seconds + self._campaign_timeout_seconds
+        deadline = loop.time() + timeout_seconds
         while not _find_leader(statuses := await self._read_statuses(replicas)) and loop.time() < deadline:
-            if all(status.term > previous_term for status in statuses.values()):
-                deadline = min(deadline, loop.time() + self._campaign_timeout_seconds)
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         return statuses
 
