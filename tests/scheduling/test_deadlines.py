@@ -120,6 +120,15 @@ def test_paused_node_returns_at_once_and_is_awaited_the_next_time():
     assert finish_step(worker) == Reason.NONE
 
 
+def test_node_that_had_stopped_for_seconds_is_not_awaited_the_next_time():
+    worker = create_worker()
+    miss_step(worker)
+    worker.advance_time(3)
+    worker.answer_requests()
+    worker.advance_time(1.1)
+    miss_step(worker)
+
+
 def test_delayed_node_counts_as_distant_only_after_many_times_its_delay():
     worker = create_worker()
     miss_step(worker)
@@ -130,6 +139,16 @@ def test_delayed_node_counts_as_distant_only_after_many_times_its_delay():
         worker.advance_time(1.5 * (expected_reason == Reason.NONE))
         answer_requests(worker, LINKS[0], worker.list_attempts(MEMBER_IDS[1])[0].reply_type)
         assert finish_step(worker) == expected_reason
+
+
+def test_long_timeout_of_the_first_step_readmits_no_delayed_node():
+    worker = create_worker()
+    start_step(worker, LINKS[:1], typical_visit_seconds=0, visit_seconds=(0,) * 16)
+    worker.advance_time(10.1)
+    assert finish_step(worker) == Reason.LATE
+    worker.deliver_reply(LINKS[0], Pong(worker.now - 3))
+    start_step(worker, LINKS[:1])
+    assert finish_step(worker) == Reason.UNRESPONSIVE
 
 
 def test_member_that_was_late_at_another_worker_costs_no_second_wait():

@@ -136,3 +136,8 @@ def test_longer_route_is_no_overrun_even_after_earlier_overruns():
 def test_round_trip_that_is_long_in_two_of_three_visits_is_an_overrun():
     estimate = record_steps([(0.04, 0.001), (0.94, 0.9), (0.94, 0.9)] * 5)
     assert estimate.overrun_seconds[0] > 0.5
+
+
+def test_delayed_replies_do_not_become_the_expected_duration():
+    estimate = record_steps([(0.04, 0.001)] + [(2.04, 2.0)] * 5)
+    assert estimate.estimate_visit_seconds(ONES[:4])[0] < 0.2

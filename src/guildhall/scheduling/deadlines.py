@@ -24,7 +24,7 @@ CAUTION_FACTOR = 2
 # The grace period is this many times one visit's share of the time. Nodes then cost the same fraction of the
 # time in a cooperative of any size, because their failures are in proportion to their number.
 GRACE_VISIT_COUNT = 150
-# A node that has missed a step is not overdue in this many visits, so jitter costs it few of them.
+# A node that has missed a step only briefly is not overdue in this many visits, so jitter costs it few.
 EXEMPT_VISIT_COUNT = 48
 # A worker pings its last visits, which are the inverse of this of all.
 TAIL_DIVISOR = 8
@@ -51,6 +51,8 @@ class Timers(NamedTuple):
     timeout_seconds: float
     # For the answer to a ping. Infinite if timeout_seconds would expire first.
     silence_seconds: float
+    # A node whose request has failed is not visited until it answers a ping within this time.
+    readmission_seconds: float
     # A node is avoided while its pings take this much longer than a sibling's.
     tolerance_seconds: float
 
@@ -138,6 +140,7 @@ class TimerSettings:
         hedge_factor = LOCAL_HEDGE_FACTOR if is_local else SPLIT_HEDGE_FACTOR
         transfer_seconds = SILENCE_ROUND_TRIP_COUNT * size_factor * round_trip_seconds
         silence_seconds = self._min_deadline_seconds + transfer_seconds
+        readmission_seconds = silence_seconds if silence_seconds < math.inf else self._min_deadline_seconds
         if REQUEST_PING_INTERVAL_SECONDS + silence_seconds >= timeout_seconds:
             silence_seconds = math.inf
         return Timers(
@@ -146,6 +149,7 @@ class TimerSettings:
             min(hedge_factor * expected_seconds + HEDGE_MARGIN_SECONDS, timeout_seconds),
             timeout_seconds,
             silence_seconds,
+            min(readmission_seconds, timeout_seconds),
             2 * typical_seconds + MIN_TOLERANCE_SECONDS,
         )
 

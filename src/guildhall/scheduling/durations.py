@@ -152,7 +152,11 @@ class DurationEstimate:
                 indexes[is_measured], node_indexes[is_measured], visits.round_trip_seconds[is_measured]
             )
         round_trips = self.round_trip_seconds[indexes]
-        work_seconds = np.maximum(visits.visit_seconds - round_trips, 1e-6)
+        # If a spike of the round trip counted as work, the next steps would wait for the next one.
+        delays = (visits.round_trip_seconds - round_trips - ALLOWANCE_MARGIN_SECONDS).clip(0)
+        work_seconds = np.maximum(
+            visits.visit_seconds - round_trips - delays * visits.round_trip_counts, 1e-6
+        )
         self._record_typical_visit(visits, work_seconds, is_measured)
         allowances = self._compute_allowances(visits, work_seconds)
         history = _append_column(

@@ -37,6 +37,8 @@ class AgentSession:
     missed_timeout_seconds: float | None = None
     missed_step: float = -math.inf
     failure_time: float = 0.0
+    # Whether it answered again within PING_INTERVAL_SECONDS of that, so that it may never have stopped.
+    was_failure_brief: bool = False
     consecutive_timeout_count: int = 0
     # Of a ping that Visit.prepare_node has sent for the node's next attempt.
     early_ping_time: float | None = None
@@ -138,6 +140,7 @@ class SessionRegistry:
         session.distance_seconds = min(session.distance_seconds, seconds)
         if session.missed_timeout_seconds is None:
             return
+        session.was_failure_brief = now < session.failure_time + PING_INTERVAL_SECONDS
         probation_seconds = min(self.member_count, MAX_PROBATION_PING_COUNT) * seconds
         if seconds < session.missed_timeout_seconds:
             session.missed_timeout_seconds = None
