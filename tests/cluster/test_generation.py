@@ -130,7 +130,7 @@ def test_deployment_that_is_generated_again_before_its_first_start_initializes_t
     assert seed_replicas(host) == ["ledger-0"]
 
 
-def test_regeneration_creates_no_ledger_and_refuses_moved_replicas(tmp_path):
+def test_regeneration_creates_no_ledger_and_refuses_to_move_all_replicas(tmp_path):
     first = generate_deployment(tmp_path / "first", SPEC, INVENTORY)
     seed_replicas(Host(first["core-a"]))
     shutil.rmtree(first["core-b"])
@@ -142,6 +142,24 @@ def test_regeneration_creates_no_ledger_and_refuses_moved_replicas(tmp_path):
         regenerate_deployment(
             tmp_path / "third", SPEC, replace(INVENTORY, base_port=8000), tmp_path / "first"
         )
+
+
+def test_moved_replica_gets_a_new_name_and_no_genesis(tmp_path):
+    def regenerate_hosts(**fields):
+        hosts = (replace(INVENTORY.hosts[0], **fields), *INVENTORY.hosts[1:])
+        return regenerate_deployment(
+            tmp_path / "second", SPEC, replace(INVENTORY, hosts=hosts), tmp_path / "first"
+        )
+
+    generate_deployment(tmp_path / "first", SPEC, INVENTORY)
+    with pytest.raises(InvalidInputError, match="moves ledger-0 from port=7400 to port=7401"):
+        regenerate_hosts(roles=("orchestrator", "ledger"))
+    hosts = {name: Host(directory) for name, directory in regenerate_hosts(address="new.example.org").items()}
+    assert (hosts["core-a"].list_names("ledger"), hosts["core-b"].list_names("ledger")) == (
+        ["ledger-5"],
+        ["ledger-1"],
+    )
+    assert not hosts["core-a"].genesis_file.exists()
 
 
 def test_regeneration_moves_no_process_name_to_another_host(tmp_path):

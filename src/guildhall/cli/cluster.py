@@ -1,5 +1,6 @@
 """guildhall cluster"""
 
+import enum
 import shlex
 from pathlib import Path
 from typing import Annotated
@@ -7,10 +8,18 @@ from typing import Annotated
 import typer
 
 from guildhall.accounting.control import MAX_NODES_PER_MEMBER
-from guildhall.cli.host import NamesOption, print_processes, stop_processes, wait_for_processes
+from guildhall.cli.host import (
+    NamesOption,
+    print_processes,
+    restart_processes,
+    stop_processes,
+    wait_for_processes,
+)
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.retention import RetentionOption, choose_retention
+from guildhall.cluster.layout import Role
 from guildhall.cluster.local import LocalCluster
+from guildhall.cluster.local_changes import change_local_cluster
 from guildhall.cluster.spec import ClusterSpec, create_synthetic_spec
 from guildhall.config import load_config
 from guildhall.errors import InvalidInputError
@@ -21,6 +30,13 @@ MAX_AGENT_COUNT = 20_000
 
 app = typer.Typer(help="Run a whole cluster on this machine.", add_completion=False, no_args_is_help=True)
 DirectoryArgument = Annotated[Path, typer.Argument(help="The cluster's directory.")]
+
+
+class ServiceRole(enum.Enum):
+    LEDGER = "ledger"
+    ORCHESTRATOR = "orchestrator"
+    WORKER = "worker"
+    API = "api"
 
 
 @app.command("init")
@@ -83,6 +99,23 @@ def start_cluster(directory: DirectoryArgument, names: NamesOption = None) -> No
 
 
 app.command("down")(stop_processes)
+app.command("restart")(restart_processes)
+
+
+@app.command("change")
+def change_processes(
+    directory: DirectoryArgument,
+    added_roles: Annotated[
+        list[ServiceRole] | None, typer.Option("--add", help="The role of a new process; may be repeated.")
+    ] = None,
+    removed_names: Annotated[
+        list[str] | None, typer.Option("--remove", help="The name of a process; may be repeated.")
+    ] = None,
+) -> None:
+    """Add and remove service processes while the cluster runs. After an interruption, omit --add."""
+    roles: list[Role] = [role.value for role in added_roles or ()]
+    change_local_cluster(directory, roles, set(removed_names or ()), typer.echo)
+    typer.echo("The change is complete.")
 
 
 @app.command("env")

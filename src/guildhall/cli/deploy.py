@@ -1,20 +1,24 @@
 """guildhall deploy"""
 
+import asyncio
+import shlex
 from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from guildhall.cli.retention import RetentionOption, choose_retention
-from guildhall.cluster.admin import ADMIN_DIRECTORY
+from guildhall.cluster.admin import ADMIN_DIRECTORY, AdminDirectory
 from guildhall.cluster.inventory import Inventory
+from guildhall.cluster.reconfiguration import apply_configuration
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import load_config
+from guildhall.config.cluster import ClusterConfiguration
 from guildhall.errors import InvalidInputError
 
 app = typer.Typer(
-    help="Prepare a deployment on several hosts.",
-    callback=lambda: None,
+    help="Prepare and change a deployment on several hosts.",
     add_completion=False,
     no_args_is_help=True,
 )
@@ -54,7 +58,9 @@ def generate_directories(
         procedure = (
             "Run `guildhall host down --force` on every host. Then copy the files in, and run `host up`."
             if new_authorities
-            else "One host at a time: run `guildhall host down`, copy its files in, and run `host up`."
+            else "Copy each host's files in, and run `guildhall host up` there. Then run "
+            f"`guildhall deploy apply {shlex.quote(str(output_directory))}`, and stop the removed processes. "
+            "Changed settings apply after `guildhall host restart`."
         )
         instruction = (
             "Of the cooperative file, only overrides and custodian apply; the ledger holds the rest.\n"
@@ -65,3 +71,15 @@ def generate_directories(
         typer.echo(f"{name}: {directory}")
     typer.echo(instruction)
     typer.echo(f"Keep {output_directory / ADMIN_DIRECTORY} private: it contains all tokens and the CA keys.")
+
+
+@app.command("apply")
+def apply_directory(
+    directory: Annotated[Path, typer.Argument(help="An output directory of `deploy generate`.")],
+) -> None:
+    """Make the running ledger use this directory's replicas, workers and API servers. Safe to repeat."""
+    admin = AdminDirectory(directory / ADMIN_DIRECTORY)
+    config = admin.load_operator_config()
+    desired = replace(ClusterConfiguration.from_topology(config.topology), api_urls=admin.api_urls)
+    configuration = asyncio.run(apply_configuration(config, desired, typer.echo))
+    typer.echo(f"Version {configuration.version} of the configuration has the hosts of {directory}.")

@@ -11,6 +11,7 @@ from guildhall.cli.options import JsonOption, print_json
 from guildhall.cluster.admin import ADMIN_DIRECTORY
 from guildhall.cluster.host import Host, ProcessStatus
 from guildhall.cluster.readiness import wait_for_replicas
+from guildhall.cluster.rolling_restart import restart_in_turn
 from guildhall.cluster.seeding import seed_replicas
 from guildhall.cluster.stop_check import check_replicas_may_stop
 from guildhall.config import LedgerConfig, load_config
@@ -59,7 +60,10 @@ def stop_processes(
 ) -> None:
     """Stop the directory's processes and their children, paused ones included. Data is kept."""
     host = Host(directory)
-    replica_names = [name for name in host.list_names("ledger") if names is None or name in names]
+    retired_names = [name for name in host.list_retired_names() if name.startswith("ledger-")]
+    replica_names = [
+        name for name in host.list_names("ledger") + retired_names if names is None or name in names
+    ]
     running_names = list(filter(host.get_pid, replica_names))
     # Only a local cluster contains the operator's directory.
     is_whole_cluster = names is None and (directory / ADMIN_DIRECTORY).exists()
@@ -70,14 +74,23 @@ def stop_processes(
     typer.echo("Stopped.")
 
 
+@app.command("restart")
+def restart_processes(directory: DirectoryArgument, names: NamesOption = None) -> None:
+    """Restart the running services one at a time, each once the previous one is ready again."""
+    restart_in_turn(Host(directory), names, typer.echo)
+
+
 @app.command("status")
 def show_status(directory: DirectoryArgument, as_json: JsonOption = False) -> None:
     """Show which processes are running."""
-    processes = Host(directory).list_processes()
+    host = Host(directory)
+    processes = host.list_processes()
     if as_json:
         print_json({"processes": processes})
     else:
         print_processes(processes)
+    for name in host.list_retired_names():
+        typer.echo(f"Warning: {name} is running, but no longer belongs to this host.", err=True)
 
 
 def print_processes(processes: Sequence[ProcessStatus]) -> None:

@@ -34,6 +34,11 @@ def get_token_path(admin_directory: Path, role_or_member_id: str) -> Path:
     return admin_directory / TOKEN_DIRECTORY / f"{role_or_member_id}.token"
 
 
+def create_metrics_target(name: str, role: str, address: str, metrics_port: int) -> dict[str, object]:
+    """Return an item of PROMETHEUS_TARGETS_FILE."""
+    return {"targets": [f"{address}:{metrics_port}"], "labels": {"process": name, "role": role}}
+
+
 class AdminDirectory:
     def __init__(self, directory: Path) -> None:
         self.directory = directory.absolute()

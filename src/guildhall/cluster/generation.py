@@ -2,9 +2,10 @@
 
 import asyncio
 import dataclasses
+import itertools
 import json
 import shutil
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import get_args
 
@@ -24,10 +25,17 @@ from guildhall.cluster.host_writer import HostWriter
 from guildhall.cluster.inventory import Inventory
 from guildhall.cluster.layout import HOST_FILE, HostLayout, Role
 from guildhall.cluster.member_keys import add_member_keys
-from guildhall.cluster.placement import Placement, PreviousService, place_processes
+from guildhall.cluster.placement import Placement, PreviousService, count_ports, place_processes
 from guildhall.cluster.seeding import Genesis, copy_unused_genesis
 from guildhall.cluster.spec import CooperativeSpec
-from guildhall.config import ServiceConfig, TlsConfig, WorkerConfig, load_config, write_config
+from guildhall.config import (
+    ReplicaEndpoint,
+    ServiceConfig,
+    TlsConfig,
+    WorkerConfig,
+    load_config,
+    write_config,
+)
 from guildhall.data.tokenizer import pin_revision
 from guildhall.errors import InvalidInputError, UnavailableError
 from guildhall.formats.versions import ADMIN_DIRECTORY_FORMAT
@@ -63,9 +71,7 @@ def regenerate_deployment(
     previous = admin.AdminDirectory(previous_directory / admin.ADMIN_DIRECTORY)
     placement = place_processes(spec, inventory, previous=_load_previous_services(previous.directory))
     topology = previous.load_operator_config().topology
-    if placement.topology.replicas != (replicas := topology.replicas):
-        addresses = ", ".join(f"{replica.name} at {replica.host}:{replica.port}" for replica in replicas)
-        raise InvalidInputError(f"the inventory must keep the replicas unchanged: {addresses}")
+    _check_replica_change(topology.replicas, placement.topology.replicas)
     worker_addresses = {(worker.host, worker.port) for worker in placement.topology.workers}
     if worker_addresses.isdisjoint((each.host, each.port) for each in topology.workers):
         raise InvalidInputError(
@@ -131,6 +137,24 @@ def complete_existing_model(model: ModelSpec, previous: ModelSpec) -> ModelSpec:
     """Return model with the options, revision and default task that were added when previous was created."""
     model = complete_options(carry_default_task(model, previous), previous.options, previous.has_masked_task)
     return pin_revision(model) if model.revision else replace(model, revision=previous.revision)
+
+
+def _check_replica_change(previous: Sequence[ReplicaEndpoint], replicas: Sequence[ReplicaEndpoint]) -> None:
+    """A replica with a new name is a new one, which runs beside the previous ones until it has the data."""
+    previous_names = {replica.name for replica in previous}
+    new_replicas = [replica for replica in replicas if replica.name not in previous_names]
+    if len(new_replicas) == len(replicas):
+        addresses = ", ".join(f"{replica.name} at {replica.host}:{replica.port}" for replica in previous)
+        raise InvalidInputError(
+            f"the inventory keeps none of the replicas {addresses}, so the new ones could not find the "
+            "ledger; keep one, and move it in a second change"
+        )
+    for new, old in itertools.product(new_replicas, previous):
+        if new.host == old.host and abs(new.port - old.port) < count_ports(["ledger"]):
+            raise InvalidInputError(
+                f"the inventory moves {old.name} from port={old.port} to port={new.port} of {old.host}, "
+                "where the two could not run together; keep base_port, and the roles before `ledger`"
+            )
 
 
 def _load_previous_services(admin_directory: Path) -> list[PreviousService]:
@@ -237,10 +261,7 @@ def _write_addresses(
     write_config(directory / admin.DEPLOYMENT_FILE, manifest, ADMIN_DIRECTORY_FORMAT)
 
     targets = [
-        {
-            "targets": [f"{service.host.address}:{service.metrics_port}"],
-            "labels": {"process": service.name, "role": service.role},
-        }
+        admin.create_metrics_target(service.name, service.role, service.host.address, service.metrics_port)
         for service in placement.services
     ]
     (directory / admin.PROMETHEUS_TARGETS_FILE).write_text(json.dumps(targets, indent=2))

@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from guildhall.cluster.layout import HostLayout, Role
 from guildhall.cluster.processes import kill_process_groups, read_running_pid, terminate_process_groups
-from guildhall.config import WorkerConfig, load_config
+from guildhall.config import ApiConfig, CustodianConfig, WorkerConfig, load_config
 from guildhall.errors import NotFoundError, UnavailableError
 from guildhall.system.runtime import SINGLE_THREAD_ENVIRONMENT
 
@@ -59,6 +59,11 @@ class Host(HostLayout):
             for name in self.list_names()
         ]
 
+    def list_retired_names(self) -> list[str]:
+        """Return the running processes that only an earlier version of the host's files lists."""
+        names = {path.stem for path in self.run_directory.glob("*.pid")}.difference(self.list_names())
+        return sorted(filter(self.get_pid, names))
+
     def start_processes(
         self,
         names: Iterable[str] | None = None,
@@ -99,7 +104,9 @@ class Host(HostLayout):
                 # This includes a process that was started under another version of the host's files.
                 pid_paths = list(self.run_directory.glob("*.pid"))
             else:
-                pid_paths = [self.get_pid_path(name) for name in self._select_names(names)]
+                names = list(names)
+                self._select_names(set(names).difference(self.list_retired_names()))
+                pid_paths = [self.get_pid_path(name) for name in names]
             for path in pid_paths:
                 path.with_suffix(RESTART_SUFFIX).unlink(missing_ok=True)
             terminate_process_groups(filter(None, map(read_running_pid, pid_paths)))
@@ -139,17 +146,25 @@ class Host(HostLayout):
         """
         deadline = time.monotonic() + timeout_seconds
         pending_names = [name for name in names if self.get_role(name) == "worker"]
-        while pending_names := [name for name in pending_names if not self._is_worker_listening(name)]:
+        while pending_names := [name for name in pending_names if not self.is_listening(name)]:
             self.check_running(pending_names)
             if time.monotonic() >= deadline:
                 break
             time.sleep(WORKER_POLL_INTERVAL_SECONDS)
         return pending_names
 
-    def _is_worker_listening(self, name: str) -> bool:
+    def is_listening(self, name: str) -> bool:
+        """name is a worker, an API server or a custodian."""
         if (pid := self.get_pid(name)) is None:
             return False
-        port = load_config(self.get_config_path(name), WorkerConfig).endpoint.port
+        path = self.get_config_path(name)
+        match self.get_role(name):
+            case "worker":
+                port = load_config(path, WorkerConfig).endpoint.port
+            case "api":
+                port = load_config(path, ApiConfig).port
+            case _:
+                port = load_config(path, CustodianConfig).port
         try:
             sockets = psutil.Process(pid).net_connections("tcp")
         except psutil.Error:

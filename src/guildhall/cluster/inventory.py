@@ -1,6 +1,7 @@
 """The hosts of a deployment. An inventory file is an Inventory in TOML."""
 
 from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 
@@ -9,6 +10,8 @@ from msgspec import Meta
 from guildhall.accounting.manifest import Identifier
 from guildhall.cluster.layout import Role
 from guildhall.config import PositiveInt, Region, Seconds, Settings
+from guildhall.config.cluster import VOTER_COUNTS
+from guildhall.errors import InvalidInputError
 
 Address = Annotated[str, Meta(pattern=r"^[A-Za-z0-9.-]{1,253}$(?!\n)")]
 BasePort = Annotated[int, Meta(ge=1, le=65000)]
@@ -45,9 +48,16 @@ class Inventory(Settings, frozen=True, kw_only=True):
         for name, count in Counter(host.name for host in self.hosts).items():
             if count > 1:
                 raise ValueError(f"{count} hosts have name={name!r}")
-        role_counts = Counter(role for host in self.hosts for role in host.roles)
-        if role_counts["ledger"] not in (3, 5):
-            raise ValueError(f"hosts have {role_counts['ledger']} ledger roles; expected 3 or 5")
-        for role in ("orchestrator", "worker", "api"):
-            if role not in role_counts:
-                raise ValueError(f"no host has role={role!r}")
+        try:
+            check_role_counts(role for host in self.hosts for role in host.roles)
+        except InvalidInputError as error:
+            raise ValueError(str(error)) from None
+
+
+def check_role_counts(roles: Iterable[Role]) -> None:
+    role_counts = Counter(roles)
+    if role_counts["ledger"] not in VOTER_COUNTS:
+        raise InvalidInputError(f"hosts have {role_counts['ledger']} ledger roles; expected 3 or 5")
+    for role in ("orchestrator", "worker", "api"):
+        if role not in role_counts:
+            raise InvalidInputError(f"no host has role={role!r}")

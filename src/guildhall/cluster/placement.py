@@ -115,15 +115,16 @@ def _keep_previous_names(
 ) -> list[ServicePlacement]:
     """Hosts are updated one at a time, so a name that moved to another host would denote two processes.
 
-    Replicas keep the names of their order, which must not change.
+    A replica keeps its name only with its ports.
     """
-    unmatched = [each for each in previous if each.role != "ledger"]
+    unmatched = list(previous)
     used_names = {each.name for each in unmatched}
     names: dict[str, str] = {}
     for requires_same_port, service in itertools.product((True, False), services):
         for other in unmatched:
             is_match = (other.role, other.address) == (service.role, service.host.address) and (
-                other.metrics_port == service.metrics_port or not requires_same_port
+                other.metrics_port == service.metrics_port
+                or not (requires_same_port or service.role == "ledger")
             )
             if is_match and service.name not in names:
                 names[service.name] = other.name

@@ -13,6 +13,8 @@ from guildhall.config import Endpoint, ReplicaEndpoint, Topology
 
 # The version that a ledger creates from its replicas' files. It fixes only the names of the voters.
 ADOPTED_VERSION = 1
+# With an even count, replacing one member would let half of the replicas commit.
+VOTER_COUNTS = (3, 5)
 
 
 def get_majority_size(names: Collection[str]) -> int:

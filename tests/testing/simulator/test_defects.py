@@ -55,18 +55,24 @@ def remove_commit_fence(monkeypatch):
 
 
 class UnfencedStore:
-    def __init__(self, store):
+    def __init__(self, store, key_prefix=keys.EPOCH):
         self._store = store
+        self._key_prefix = key_prefix
 
     async def run_transaction(self, conditions, *branches):
         return await self._store.run_transaction(
-            [each for each in conditions if each.key != keys.EPOCH], *branches
+            [each for each in conditions if not each.key.startswith(self._key_prefix)], *branches
         )
 
 
 def remove_incarnation_fence(monkeypatch):
     commit_steps = Leadership.commit_steps
-    monkeypatch.setattr(Leadership, "commit_steps", lambda *arguments: commit_steps(*arguments[:-1], {}))
+
+    async def commit_with_any_incarnation(self, *arguments):
+        unfenced = Leadership(UnfencedStore(self._store, keys.INCARNATIONS), self._name, self._replicas)
+        await commit_steps(unfenced, *arguments)
+
+    monkeypatch.setattr(Leadership, "commit_steps", commit_with_any_incarnation)
 
 
 def pin_stale_profiles(monkeypatch):

@@ -5,16 +5,15 @@ depends only on the current version, so a change that was interrupted can be con
 journal/reconfiguration.md has the safety argument.
 """
 
+import dataclasses
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from guildhall.config.cluster import ClusterConfiguration, get_majority_size
+from guildhall.config.cluster import VOTER_COUNTS, ClusterConfiguration, get_majority_size
 from guildhall.errors import InvalidInputError
 from guildhall.ledger.etcd.membership import Membership
-
-VOTER_COUNTS = (3, 5)
 
 
 @dataclass(frozen=True)
@@ -33,6 +32,8 @@ class Blocked:
     reason: str
     # Whether waiting suffices, however long that takes.
     is_copying: bool = False
+    # Whether a change of the voters has not begun, because it would lose the majority.
+    is_refusal: bool = False
 
 
 def check_desired_replicas(current: ClusterConfiguration, desired: ClusterConfiguration) -> None:
@@ -83,7 +84,7 @@ def _plan_stable_transition(
     voters = _choose_next_voters(current.voters, desired.voters, states)
     joint = replace(current, joint_voters=voters)
     if voters and (blocked := _check_remaining_voters(joint, states)):
-        return blocked
+        return dataclasses.replace(blocked, is_refusal=True)
     if replicas != current.replicas:
         return replace(current, replicas=replicas)
     return (_check_new_voters(joint, states) or joint) if voters else None

@@ -27,6 +27,13 @@ def create_version_condition(version: int) -> Condition:
     return ValueCondition(VERSION_KEY, keys.encode_number(version))
 
 
+def create_configuration_writes(configuration: ClusterConfiguration) -> list[Put]:
+    return [
+        Put(CONFIGURATION_KEY, keys.encode_value(configuration)),
+        Put(VERSION_KEY, keys.encode_number(configuration.version)),
+    ]
+
+
 def decode_configuration(result: TransactionResult) -> ClusterConfiguration | None:
     """result must include CONFIGURATION_READ. Returns None until the ledger has adopted a configuration."""
     stored = result.values.get(CONFIGURATION_KEY)
@@ -50,9 +57,6 @@ async def write_configuration(
     store: TransactionStore, configuration: ClusterConfiguration
 ) -> TransactionResult:
     """Store configuration if it follows the stored version. The result includes CONFIGURATION_READ."""
-    writes = [
-        Put(CONFIGURATION_KEY, keys.encode_value(configuration)),
-        Put(VERSION_KEY, keys.encode_number(configuration.version)),
-    ]
+    writes = create_configuration_writes(configuration)
     condition = create_version_condition(configuration.version - 1)
     return await store.run_transaction([condition], [*writes, CONFIGURATION_READ], [CONFIGURATION_READ])

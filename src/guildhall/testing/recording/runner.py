@@ -65,12 +65,14 @@ def record_local_run(workload: Workload, output: RunDirectory, scenario: Scenari
 
 
 @raise_first_error()
-def record_deployment_run(workload: Workload, admin: AdminDirectory, output: RunDirectory) -> None:
+def record_deployment_run(
+    workload: Workload, admin: AdminDirectory, output: RunDirectory, scenario: Scenario = run_schedule
+) -> None:
     """Run the workload's traffic against a running deployment. Whoever injects faults writes faults_file."""
 
     async def drive_deployment() -> None:
         async with RecordingSession(admin, output.history_file) as session:
-            await _record_scenario(Driver(workload, session, None), output, run_schedule)
+            await _record_scenario(Driver(workload, session, None), output, scenario)
 
     output.faults_file.touch()
     uvloop.run(drive_deployment())

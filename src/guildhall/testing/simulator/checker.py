@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from fractions import Fraction
 
 import numpy as np
+from msgspec.structs import replace
 
 from guildhall.accounting.balances import Balances
 from guildhall.accounting.control import apply_events
@@ -12,6 +13,7 @@ from guildhall.accounting.events import Event
 from guildhall.accounting.pay_audit import PayAuditor
 from guildhall.accounting.records import Head, StepPayload, StepRecord, compute_sha256, decode_record
 from guildhall.accounting.settlement import Settlement
+from guildhall.config.cluster import ClusterConfiguration
 from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import (
@@ -23,6 +25,7 @@ from guildhall.formats.wire.agent_messages import (
 from guildhall.formats.wire.model_messages import ModelDelta, ModelSnapshot
 from guildhall.formats.wire.step_messages import Message
 from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.configuration import CONFIGURATION_READ, decode_configuration
 from guildhall.testing.checks.reference_weights import ReferenceStep, compute_reference_weights
 from guildhall.testing.memory_store import MemoryStore
 from guildhall.testing.simulator.custodian import ReleaseLog
@@ -50,6 +53,7 @@ class SafetyChecker:
         self.releases = ReleaseLog()
         self._store = store
         self._disks = disks
+        self._configuration = ClusterConfiguration(replicas=(), voters=tuple(disks))
         # Acknowledged events that no committed step embeds yet.
         self._pending_events: list[Event] = []
         self._acknowledged_sequence = 0
@@ -109,6 +113,10 @@ class SafetyChecker:
         head = keys.decode_head(values[keys.HEAD].value)
         if head.hash != self.hashes[-1]:
             self._check_commit(head)
+        if configuration := decode_configuration(self._store.execute_transaction([], [CONFIGURATION_READ])):
+            previous, self._configuration = self._configuration, configuration
+            if configuration.voters != previous.voters:
+                self._check_new_voters()
 
     def check_balances(self, min_version: int, head: Head, balances: Balances) -> None:
         """min_version was committed when the read began."""
@@ -151,12 +159,12 @@ class SafetyChecker:
                 raise ViolationError(f"{settlement} is not within a cent of share={share} for {member_id}")
 
     def is_fully_replicated(self, model_version: int) -> bool:
-        """Return whether every replica holds every payload up to model_version."""
+        """Return whether every voter holds every payload up to model_version."""
         versions = reversed(range(model_version + 1))
         return all(
-            disk.read_payload(version, self.hashes[version])
+            self._disks[name].read_payload(version, self.hashes[version])
             for version in versions
-            for disk in self._disks.values()
+            for name in self._configuration.voters
         )
 
     def _list_scores(self, member_id: str, start_step: int, end_step: int) -> list[int]:
@@ -197,11 +205,26 @@ class SafetyChecker:
             self.hashes.append(record_hash)
         self._check_pending_events()
 
+    def _check_new_voters(self) -> None:
+        """A replica whose disk was ever damaged counts as a holder, since it may still be copying."""
+        self.occurrences[Occurrence.VOTER_CHANGE] += 1
+        voters = replace(self._configuration, joint_voters=())
+        for version, record_hash in enumerate(self.hashes):
+            holders = [
+                name
+                for name in voters.voters
+                if name in self._damage_revisions or self._disks[name].read_payload(version, record_hash)
+            ]
+            if not voters.has_majority(holders):
+                raise ViolationError(
+                    f"of the new voters {voters.voters}, only {holders} hold model_version={version}"
+                )
+
     def _read_from_majority(self, version: int, record_hash: str) -> StepPayload:
         payloads = {name: disk.read_payload(version, record_hash) for name, disk in self._disks.items()}
         holders = [name for name, payload in payloads.items() if payload or self._has_unreported_damage(name)]
         payload = next(filter(None, payloads.values()), None)
-        if payload is None or 2 * len(holders) <= len(self._disks):
+        if payload is None or not self._configuration.has_majority(holders):
             raise ViolationError(f"model_version={version} was committed while only {holders} had stored it")
         return payload
 

@@ -25,8 +25,11 @@ from guildhall.config import (
     Topology,
     WorkerConfig,
 )
+from guildhall.config.cluster import ConfigurationTracker
+from guildhall.errors import UnavailableError
 from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.configuration import refresh_configuration
 from guildhall.ledger.keyspace.transactions import Get
 from guildhall.ledger.maintenance.initialize import initialize_replica
 from guildhall.ledger.months.treasury import Treasury
@@ -60,6 +63,7 @@ _SEQUENTIAL_JOB_COUNT = 4
 # The replicas create many small files, which takes a tenth of a seed's time on a disk.
 MEMORY_DIRECTORY = "/dev/shm"
 APPEND_TIMEOUT_SECONDS = 30.0
+CONFIGURATION_INTERVAL_SECONDS = 0.5
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -103,6 +107,8 @@ class ClusterShape:
     has_convergence_pause: bool = False
     # Otherwise, after the recovery, each phase between workers gets a fault, and a second recovery follows.
     has_peer_faults: bool = False
+    # Before the recovery, replicas and workers are added and removed during further faults.
+    has_host_changes: bool = False
 
     def list_identities(self) -> Iterator[PeerIdentity]:
         counts = {
@@ -167,6 +173,7 @@ class SimulatedCluster:
             target_batch_size=shape.target_batch_size,
             small_member_count=shape.small_member_count,
         )
+        self._directory = directory
         self.disks = {name: Disk(directory / name) for name in self.list_hosts("ledger")}
         for disk in self.disks.values():
             initialize_replica(disk.directory, genesis, model.ASSETS)
@@ -192,6 +199,19 @@ class SimulatedCluster:
             self.network.unpowered_hosts.discard(name)
             process = self.processes[name] = Process(self.identities[name], self.network)
             process.start_main(lambda: self._run_role(process))
+
+    def add_host(self, role: str) -> None:
+        """Start a further worker or empty replica. Processes that start later have it in their files."""
+        name = f"{role}-{len(self.list_hosts(role))}"
+        self.identities[name] = PeerIdentity(name, role, "", "0")
+        self._ports[name] = max(self._ports.values()) + 1
+        self.network.names_by_port[self._ports[name]] = name
+        self.topology = self._create_topology()
+        self.network.regions |= {worker.name: worker.region for worker in self.topology.workers}
+        if role == "ledger":
+            (self._directory / name).mkdir()
+            self.disks[name] = Disk(self._directory / name)
+        self.start_process(name)
 
     def connect_ledger(self, process: Process) -> tuple[SimulatedEtcdClient, MetadataStore, ReplicaClient]:
         store = SimulatedEtcdClient(process, self.store, self.checker.check_write)
@@ -319,15 +339,26 @@ class SimulatedCluster:
         config = LedgerConfig(
             name=name, tls=_TLS, topology=topology, data_directory=directory, min_free_bytes=1
         )
-        _, metadata, _ = self.connect_ledger(process)
-        peers = ReplicaClient(topology.exclude_replica(name), _TLS)
-        await ReplicaServer(config, metadata, peers, lambda: None).run(self._ports[name])
+        store, metadata, replicas = self.connect_ledger(process)
+        peers, tracker = ReplicaClient(topology.exclude_replica(name), _TLS), replicas.tracker
+        server = ReplicaServer(
+            config, metadata, peers, lambda: None, None, lambda: tracker.configuration.version
+        )
+        tracker.add_listener(server.follow_configuration)
+        await asyncio.gather(server.run(self._ports[name]), self._follow_configuration(store, tracker))
+
+    async def _follow_configuration(self, store: SimulatedEtcdClient, tracker: ConfigurationTracker) -> None:
+        """Replaces the guard's probes, and the API server's monitor."""
+        while self.shape.has_host_changes:
+            with contextlib.suppress(UnavailableError):
+                await refresh_configuration(store, tracker)
+            await asyncio.sleep(CONFIGURATION_INTERVAL_SECONDS)
 
     async def _run_client(self, process: Process) -> None:
         store, metadata, replicas = self.connect_ledger(process)
         treasury = Treasury(store, metadata, replicas)
         generator = self.scheduler.random
-        await SimulatedClient(
+        client = SimulatedClient(
             metadata,
             replicas,
             treasury,
@@ -335,7 +366,8 @@ class SimulatedCluster:
             generator,
             lambda: self.may_disrupt,
             self.shape.target_batch_size,
-        ).run()
+        )
+        await asyncio.gather(client.run(), self._follow_configuration(store, replicas.tracker))
 
 
 @contextlib.contextmanager

@@ -11,6 +11,7 @@ class Occurrence(enum.Enum):
     RANGE_OF_ABORTED_STEP = enum.auto()
     MODEL_DELTA = enum.auto()
     INPUTS_MISSING = enum.auto()
+    VOTER_CHANGE = enum.auto()
     # The others concern committed entries.
     VISIT_WITH_PERIOD = enum.auto()
     VISIT_WITH_PERIOD_ABOVE_TWO = enum.auto()

@@ -18,6 +18,7 @@ from guildhall.testing.simulator.faults import (
     FaultInjector,
     PacketKind,
 )
+from guildhall.testing.simulator.host_changes import change_hosts
 from guildhall.testing.simulator.liveness import check_liveness
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
 from guildhall.testing.simulator.occurrences import Occurrences
@@ -28,6 +29,7 @@ DEGRADED_PROBABILITY = 0.3
 LONG_ABSENCE_PROBABILITY = 0.15
 CONVERGENCE_PAUSE_PROBABILITY = 0.02
 PEER_FAULT_PROBABILITY = 0.4
+HOST_CHANGE_PROBABILITY = 0.04
 # Some rounds first wait for steps to commit, so that faults meet a full pipeline, and members with periods.
 WARM_UP_PROBABILITY = 0.3
 WARM_UP_STEP_COUNT = 8
@@ -130,6 +132,7 @@ def draw_shape(seed: int) -> ClusterShape:
         has_long_absence=generator.random() < LONG_ABSENCE_PROBABILITY,
         has_convergence_pause=generator.random() < CONVERGENCE_PAUSE_PROBABILITY,
         has_peer_faults=generator.random() < PEER_FAULT_PROBABILITY,
+        has_host_changes=generator.random() < HOST_CHANGE_PROBABILITY,
         visit_codec=generator.choice(("int8", "int8", "float32")),
     )
 
@@ -147,6 +150,8 @@ def _inject_faults(cluster: SimulatedCluster, injector: FaultInjector) -> None:
     injector.wait_for_heal()
     if cluster.shape.has_long_absence:
         inject_long_absence(cluster)
+    elif cluster.shape.has_host_changes:
+        change_hosts(cluster, injector)
 
 
 def _inject_peer_faults(cluster: SimulatedCluster, injector: FaultInjector) -> None:
