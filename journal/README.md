@@ -18,7 +18,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Profile cost](profile-cost.md) | Fewer contributions for a member with many probe samples |
 | [Pay limits](pay-limits.md) | Discounts and the rate limit, their ablation, and what they cost honest members |
 | [Strategies against the limits](strategies-against-the-limits.md) | Forged activations, collusion, reported digests, and what a lag costs |
-| [Pay with periods](period-pay.md) | Why early and long periods underpay, and the bounds on them |
+| [Pay with periods](period-pay.md) | Why early and long periods underpay, the bounds on them, and one budget for all distant members |
 | [Sample inspection](sample-inspection.md) | Finding repeats from activations, and the earlier test for wrong labels |
 | [Label test](label-test.md) | Finding wrong labels from one dot product, for protected members too |
 | [Label smoothing](label-smoothing.md) | What it gains, and why it is not the default |
@@ -97,7 +97,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Collective](collective.md) | The sum between hosts, and why the slowest host limits the rate |
 | [Catching up](catch-up.md) | A replayed backlog of missed samples, and its bounds |
 | [Periods](periods.md) | Fresh, larger visits for distant members, one estimate, and the profile on 32 hosts |
-| [Step deadline](step-deadline.md) | Closing steps early while stragglers are frequent, and what still waits |
+| [Step deadline](step-deadline.md) | Closing steps without stopped nodes, and how one slow step caused the next |
 | [Late members](late-members.md) | Why constant lags underpaid distant members, and alternating halves |
 | [Relay tree](relay-tree.md) | Star against tree, and the serial part of a step |
 | [Step barrier](step-barrier.md) | A trace of one step on 256 cores, and the reorderings that gained nothing |

@@ -90,4 +90,4 @@ def test_without_periods_each_step_has_the_quotas_themselves():
 
 
 def test_period_is_bounded_by_the_size_of_its_visit():
-    assert compute_max_periods(TrainingPolicy(), np.array([2, 10, 4084])).tolist() == [128, 26, 1]
+    assert compute_max_periods(TrainingPolicy(), np.array([10, 50, 4036])).tolist() == [128, 28, 1]

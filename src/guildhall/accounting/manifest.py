@@ -135,7 +135,7 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     max_period: Annotated[int, Meta(ge=1, le=MAX_PERIOD)] = 128
     # A period adds at most this fraction of the batch to one visit. More lets the others wait less for a very
     # distant member, but its visit then scores less per sample. See journal/period-pay.md.
-    max_period_share: Annotated[float, Meta(ge=0, le=1)] = 0.0625
+    max_period_share: Annotated[float, Meta(ge=0, le=1)] = 0.33
     # These two bound the lags in records of format versions 1 and 2. Later records have no lags.
     max_staleness: Annotated[int, Meta(ge=0, le=MAX_STALENESS)] = 0
     max_stale_share: Annotated[float, Meta(ge=0, le=1)] = 0.6

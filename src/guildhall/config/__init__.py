@@ -146,7 +146,7 @@ class WorkerConfig(ServiceConfig, frozen=True, kw_only=True):
     # Holds the named pipes of the scoring queue, so all workers of a host need the same directory.
     cache_directory: Path
     # A request fails min_deadline_seconds after its expected duration, or max_deadline_seconds after its
-    # start. worker.timers extends both for a slow model.
+    # start. scheduling.deadlines extends both for a slow model, and closes the steps of many members earlier.
     min_deadline_seconds: Seconds = 1.0
     max_deadline_seconds: Seconds = 10.0
     # The API servers to which the worker relays nodes' certificate renewals.
