@@ -19,10 +19,11 @@ from guildhall.accounting.noise_floor import (
     count_admitted_members,
 )
 from guildhall.accounting.records import SupplementaryNoise
+from guildhall.dataplane.host import HostGroup
 from guildhall.dataplane.peers import PeerNetwork
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.peer_messages import NoiseReport, NoisyUpdate, ReleaseOutcome, ShareSum, Topic
-from guildhall.formats.wire.step_messages import StartStep
+from guildhall.formats.wire.step_messages import HostLayout, StartStep
 from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
 from guildhall.protection.projections import ShareTotal
 from guildhall.worker.release import SumRelease
@@ -30,16 +31,14 @@ from guildhall.worker.shares import ShareCollector
 
 
 class NoiseExchange:
-    """worker_names are those of the epoch, in the same order on every worker.
-
-    shares is set if the plan has a session key.
-    """
+    """hosts are the epoch's, and host is this worker's. shares is set if the plan has a session key."""
 
     def __init__(
         self,
         plan: StartStep,
         peers: PeerNetwork,
-        worker_names: Sequence[str],
+        hosts: Sequence[HostLayout],
+        host: HostGroup,
         fingerprinter: Fingerprinter,
         shares: ShareCollector | None,
         release: SumRelease,
@@ -48,7 +47,9 @@ class NoiseExchange:
         self.supplements: list[SupplementaryNoise] = []
         self._plan = plan
         self._peers = peers
-        self._worker_names = worker_names
+        self._worker_names = [name for each in hosts for name in each.worker_names]
+        self._coordinator_names = [each.worker_names[0] for each in hosts]
+        self._host = host
         self._fingerprinter = fingerprinter
         self._shares = cast(ShareCollector, shares)
         self._release = release
@@ -59,9 +60,10 @@ class NoiseExchange:
         peers, first_name = self._peers, self._worker_names[0]
         self._round_index += 1
         peers.send_message([first_name], NoiseReport(self._get_topic("noise report"), tuple(updates)))
-        # It follows the report, so that it is transferred during the request to the custodian.
-        if protected := _select_protected(updates):
-            peers.send_message([first_name], ShareSum(self._get_topic("share sum"), self._shares.total.data))
+        protected = _select_protected(updates)
+        # The sums follow the reports, so that they are transferred during the request to the custodian.
+        if self._shares:
+            await self._send_share_sum(self._shares.total if protected else None)
         if peers.name == first_name:
             await self._answer_reports(total)
         outcome = cast(ReleaseOutcome, await peers.receive_message(first_name, self._get_topic("outcome")))
@@ -93,16 +95,29 @@ class NoiseExchange:
             [update.terms for update in protected], [update.terms for update in others]
         )
         if protected:
-            names = [name for name, report in reports.items() if _select_protected(report)]
-            noise = self._release.add_sum(await self._add_share_sums(names), weights.custodian, total)
+            noise = self._release.add_sum(await self._add_share_sums(), weights.custodian, total)
             if noise.weight:
                 self.supplements.append(noise)
         if weights.service:
             self._add_service_noise(combine_seeds("service", seeds), weights.service, total)
 
-    async def _add_share_sums(self, names: Sequence[str]) -> ShareTotal:
+    async def _send_share_sum(self, own_total: ShareTotal | None) -> None:
+        """A host's coordinator adds its workers' sums in shared memory, and sends one to the first worker."""
+        host, topic = self._host, self._get_topic("worker's shares")
+        host.send_to_coordinator(topic.step, topic.name, own_total)
+        if not host.is_coordinator:
+            return
         total = np.zeros_like(self._shares.total)
-        for name in names:
+        for name in host.worker_names:
+            shared = await host.receive_value(topic.step, topic.name, name)
+            if shared.value is not None:
+                total += shared.value
+                shared.verify()
+        self._peers.send_message(self._worker_names[:1], ShareSum(self._get_topic("share sum"), total.data))
+
+    async def _add_share_sums(self) -> ShareTotal:
+        total = np.zeros_like(self._shares.total)
+        for name in self._coordinator_names:
             share_sum = cast(ShareSum, await self._peers.receive_message(name, self._get_topic("share sum")))
             total += np.frombuffer(share_sum.data, np.int32)
         return total

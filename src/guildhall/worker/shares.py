@@ -122,8 +122,7 @@ class ShareCollector:
 
     def discard_share(self, member_index: int) -> None:
         submitted = self._submitted.pop(member_index)
-        # The old array may be in an unclaimed ShareSum.
-        self.total = self.total - np.int32(submitted.unit_multiple) * submitted.share
+        self.total -= np.int32(submitted.unit_multiple) * submitted.share
 
     def verify_inputs(self) -> None:
         """Raises ExpiredHandleError if the directions' slot was reused while shares were multiplied."""

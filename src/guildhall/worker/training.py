@@ -78,6 +78,7 @@ class EpochTrainer:
         self._epoch = epoch
         self._components = components
         self._send_to_leader = send_to_leader
+        self._hosts = start.hosts
         self._peer_names = [name for host in start.hosts for name in host.worker_names]
         self._host = HostGroup(epoch, start.hosts, components.peers, components.scoring.arena)
         self._coordinator: HostCoordinator | None = None
@@ -215,7 +216,7 @@ class EpochTrainer:
             fingerprinter = get_fingerprinter(plan.control.manifest.seed, length)
             release = SumRelease(plan, length, components.custodians)
             exchange = NoiseExchange(
-                plan.message, components.peers, self._peer_names, fingerprinter, shares, release
+                plan.message, components.peers, self._hosts, self._host, fingerprinter, shares, release
             )
             await updates.reach_noise_floor(decisions, exchange)
             scores = {index: scores[index] for index in scores.keys() & updates.applied.keys()}

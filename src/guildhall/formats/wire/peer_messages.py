@@ -83,10 +83,10 @@ class NoiseReport(Message, frozen=True):
 
 
 class ShareSum(Message, frozen=True):
-    """Follows a NoiseReport with protected updates."""
+    """Follows a coordinator's NoiseReport in a step with a session key."""
 
     topic: Topic
-    # Of int32: the sum of the worker's shares of those updates, in step units.
+    # Of int32: the sum of the shares of its host's reported updates, in step units.
     data: memoryview
 
 
