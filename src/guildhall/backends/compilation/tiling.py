@@ -4,7 +4,6 @@ import itertools
 import math
 
 from guildhall.backends.compilation.ir import (
-    SAMPLE_AXIS,
     Access,
     Axis,
     Kernel,
@@ -107,11 +106,12 @@ def order_loops(kernel: Kernel) -> list[Axis]:
     vector_axes = {
         axis
         for node in list_reductions(kernel.value)
-        # A sum over a few samples is bound by its stores, which are fastest in the order of memory.
-        if node.axis is not SAMPLE_AXIS
         for load in list_loads(node)
         if kernel.is_vector(load)
         for axis in load.axes
     }
+    if kernel.vector_axis and not kernel.output.buffer.is_per_sample:
+        # A gradient's sum is larger than its factors, so it is written in the order of memory.
+        vector_axes.clear()
     strides = {axis: stride for axis, stride in kernel.output.strides if axis is not kernel.vector_axis}
     return sorted(strides, key=lambda axis: (axis not in vector_axes, -strides[axis]))

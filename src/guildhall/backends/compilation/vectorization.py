@@ -31,7 +31,7 @@ from guildhall.backends.compilation.ir import (
 # Costs relative to one vector operation: one strided element, and one reduction across the lanes.
 _STRIDED_COST = 3
 _HORIZONTAL_COST = 12
-# A copy of the weights serves about this many samples.
+# A copy of the weights, or of a sum over the samples, serves about this many samples.
 _EXPECTED_SAMPLE_COUNT = 8
 
 
@@ -171,7 +171,7 @@ def _estimate_cost(kernel: Kernel) -> float:
     cost = 0.0
     for node in kernel.output, *iterate_nodes(kernel.value):
         if isinstance(node, Access) and _is_strided(node, kernel):
-            is_shared = node is not kernel.output and not node.buffer.is_per_sample
+            is_shared = not node.buffer.is_per_sample
             cost += _STRIDED_COST * count_iterations(node.axes) / (_EXPECTED_SAMPLE_COUNT if is_shared else 1)
         elif isinstance(node, Reduction) and node.axis is kernel.vector_axis:
             cost += _HORIZONTAL_COST * count_iterations(node.axes)
