@@ -51,6 +51,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | Entry | Subject |
 | --- | --- |
 | [Orchestrator failover](orchestrator-failover.md) | Overlapping failure detection, and rollback as a takeover |
+| [Slow processes](slow-processes.md) | One rule for a slow leader, worker or custodian, a paused API server, and a slow replica beside a dead one |
+| [Cold start](cold-start.md) | Where the 27 s after a restart of everything went |
 | [Member routes](member-routes.md) | Two workers per member by rendezvous hashing |
 | [Visits and scorers](visits-and-scorers.md) | Hedging slow nodes and paused scorers |
 | [Benchmark harness](benchmark-harness.md) | Load, partitions, power loss and recomputation without root |

@@ -10,6 +10,7 @@ If that gains no member, because the agents are really gone, the next takeover w
 **Rejected.** Yielding in the leader leaves a single orchestrator leaderless for nothing, since it cannot know what a standby reaches. Taking over whenever the standby reaches more workers
 would alternate forever beside a congested worker, which only the leader disconnects. The heartbeat's `agent_count` was the first signal, but it includes a cut connection until its 40 s timeout.
 
-**What remains.** A leader that keeps more than half of the members is not replaced.
+**Later.** That left a leader with more than half of the members in place. A standby now also takes over if it has reached all of the leader's workers and another one for five failure timeouts of one epoch.
+A congested worker, which reconnects at once, does not cause that, and each such takeover doubles the time until the next.
 
-**Tests.** `test_leader_that_reaches_only_a_worker_without_most_agents_is_replaced`, and the back-off in `tests/orchestrator/test_election.py`.
+**Tests.** `test_leader_that_reaches_only_a_worker_without_some_agents_is_replaced`, and the back-off in `tests/orchestrator/test_election.py`.

@@ -11,6 +11,7 @@ at a load of 140. It had passed beside the two single processes. Its history had
 
 All traffic to the replicas passes through proxies in the test's own process, and the API servers reported healthy replicas as unreachable. So a starved proxy is the likely cause.
 That is not proven. The API's way of reading etcd has not changed since 0.4.0, but the test was not run on that release under the same load.
+A [later search](bug-reads-wait-for-faulty-member.md) found a race in the read path that explains a part of it.
 
 ## Choice
 
