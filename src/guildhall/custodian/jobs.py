@@ -1,5 +1,6 @@
 """The custodian's computations. Checks may run in other processes of its host, which share arrays with it."""
 
+import functools
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -19,12 +20,15 @@ from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, draw_noi
 from guildhall.protection.projections import (
     Floats,
     Projector,
+    RandomRows,
     ShareTotal,
     compute_exact_fingerprint,
     estimate_norm,
-    get_random_rows,
 )
 from guildhall.protection.sealing import SeedOpener, ShareSeeds
+
+# Each worker has its own rows, which last several steps.
+_get_random_rows = functools.lru_cache(128)(RandomRows)
 
 
 class SharedBasis(NamedTuple):
@@ -97,7 +101,7 @@ class Checker:
             seeds = self._opener.open_seed(sealed.sealed_seed, step, context)
         except InvalidInputError:
             return None
-        rows = get_random_rows(random_seed, length)
+        rows = _get_random_rows(random_seed, length)
         noiseless_share = rows.allocate_vector()
         share = expand_share(step, context, seeds, noiseless_share[:length])
         random_products = rows.multiply_vector(noiseless_share) + sealed.random_products

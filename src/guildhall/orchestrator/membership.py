@@ -24,9 +24,9 @@ from guildhall.formats.wire.step_messages import (
 from guildhall.orchestrator.assignment import Shards, assign_members, list_candidates, should_reassign
 from guildhall.orchestrator.code_agreement import describe_code_mismatch
 from guildhall.orchestrator.layout import group_workers, list_dedicated_coordinators
+from guildhall.orchestrator.noise_plans import Flags, choose_session_key, find_ready_nodes, plan_noise
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
-from guildhall.protection.planning import Flags, choose_session_key, find_ready_nodes, plan_noise
 from guildhall.transport.routes import Readiness, Route, Router
 
 REBALANCE_INTERVAL_SECONDS = 1.0

@@ -13,10 +13,10 @@ from guildhall.codecs.visits import prefers_local_visits
 from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
 from guildhall.learning.update import get_learning_rate
 from guildhall.orchestrator.membership import Membership
+from guildhall.orchestrator.noise_plans import plan_noise
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PlannerState
 from guildhall.orchestrator.visit_limits import VisitLimits
-from guildhall.protection.planning import plan_noise
 from guildhall.scheduling.deadlines import compute_grace_fraction
 from guildhall.scheduling.planning import plan_step
 

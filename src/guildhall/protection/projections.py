@@ -83,9 +83,6 @@ class RandomRows:
         return self.multiply_vector(vector)
 
 
-get_random_rows = functools.lru_cache(256)(RandomRows)
-
-
 def compute_rounding_level(norm: float, length: int) -> int:
     """Return the logarithm of the factor by which rounding enlarges the square of norm, which is in units.
 

@@ -4,6 +4,7 @@ Call order: check_reply for each visit, then the rounds of a NoiseExchange, then
 """
 
 import asyncio
+import functools
 import logging
 from collections.abc import Awaitable
 from typing import NamedTuple, cast
@@ -27,16 +28,17 @@ from guildhall.learning.curvature import score_products
 from guildhall.learning.step_scoring import UpdateScore
 from guildhall.learning.update import UpdateNorms, compute_max_norm, compute_noisy_max_norm
 from guildhall.learning.verdict import Verdict
-from guildhall.protection.projections import Floats, Projector, get_random_rows
+from guildhall.protection.projections import Floats, Projector, RandomRows
 from guildhall.protection.shares import create_share_context
-from guildhall.protection.verdicts import read_verdict
 from guildhall.scoring.jobs import SharedBaseline
 from guildhall.system.computation_runner import ComputationRunner
 from guildhall.transport.tensors import view_tensor
 from guildhall.worker.custodian_links import CustodianLinks
 from guildhall.worker.plan import StepPlan
+from guildhall.worker.share_verdicts import read_verdict
 
 logger = logging.getLogger(__name__)
+_get_random_rows = functools.lru_cache(1)(RandomRows)
 
 
 class ShareServices(NamedTuple):
@@ -148,7 +150,7 @@ class ShareCollector:
     async def _submit_share(
         self, share: Share, context: messages.ShareContext, sealed_seed: bytes, row_count: int
     ) -> None:
-        rows = get_random_rows(self._random_seed, len(share))
+        rows = _get_random_rows(self._random_seed, len(share))
         products = await self._services.runner.run_computation(
             "random rows", lambda: rows.multiply_share(share)
         )
