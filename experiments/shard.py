@@ -10,6 +10,7 @@ import numpy as np
 from experiments.agents import Agent, VisitContext
 from guildhall.accounting.control import Member
 from guildhall.accounting.skill_totals import SkillTotals
+from guildhall.codecs.visits import ParameterCodecs
 from guildhall.config import Disclosure
 from guildhall.data.masking import find_labelled_rows
 from guildhall.dataplane.arena import Arena
@@ -19,8 +20,10 @@ from guildhall.formats.wire.agent_messages import (
     BackwardRequest,
     EmptyReply,
     ForwardReply,
+    ForwardRequest,
     Hello,
     LocalReply,
+    LocalRequest,
 )
 from guildhall.formats.wire.step_messages import MemberState
 from guildhall.learning.exclusion import omit_tasks
@@ -30,9 +33,9 @@ from guildhall.models.flat import FlatModel
 from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Send
-from guildhall.worker.attempts import Attempt, LocalAttempt
+from guildhall.worker.attempts import Attempt, LocalAttempt, SplitAttempt
 from guildhall.worker.fallback import FallbackLimiter
-from guildhall.worker.passes import VisitPasses
+from guildhall.worker.passes import ConsentingRequests, VisitPasses
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.shard import FilterJob, Shard
 from guildhall.worker.visits import RequestForward, TrunkJob
@@ -65,20 +68,29 @@ def create_passes(model: FlatModel, sketch_seed: int = 0) -> VisitPasses:
 
 
 def visit_member(
-    shard: Shard, passes: VisitPasses, member: Member, agent: Agent, context: VisitContext
+    shard: Shard,
+    passes: VisitPasses,
+    member: Member,
+    agent: Agent,
+    context: VisitContext,
+    requests: ConsentingRequests | None = None,
 ) -> FilterJob | None:
-    """Perform the actions of member's visit. Returns None if shard skips member."""
-    node = _NodeVisit(agent, context)
+    """Perform the actions of member's visit. Returns None if shard skips member.
+
+    Without requests, nothing is rounded.
+    """
     actions = deque(shard.start_visit(member, _NOW))
     while actions:
         match action := actions.popleft():
-            case RequestForward(attempt):
+            case RequestForward(SplitAttempt() | LocalAttempt() as attempt):
+                request = requests.create_request(attempt) if requests else None
+                node = _NodeVisit(agent, context, passes.codecs[attempt.codec], request)
                 actions += shard.handle_reply(attempt.session, node.run_forward(attempt), _NOW)
             case TrunkJob():
                 result = action.attempt.trunk_result = passes.run_trunk(action.attempt, context.weights)
                 actions += shard.handle_trunk_result(attempt, result.cut_gradient.data, _NOW)
-            case Send(_, BackwardRequest() as request):
-                actions += shard.handle_reply(attempt.session, node.run_backward(request), _NOW)
+            case Send(_, BackwardRequest() as backward):
+                actions += shard.handle_reply(attempt.session, node.run_backward(backward), _NOW)
             case FilterJob():
                 return action
     return None
@@ -87,13 +99,25 @@ def visit_member(
 class _NodeVisit:
     """The replies of one visit, as altered by agent."""
 
-    def __init__(self, agent: Agent, context: VisitContext) -> None:
+    def __init__(
+        self,
+        agent: Agent,
+        context: VisitContext,
+        codecs: ParameterCodecs,
+        request: ForwardRequest | LocalRequest | None,
+    ) -> None:
         self._agent = agent
         self._context = context
+        self._codecs = codecs
+        self._weights = context.weights
+        if request:
+            codec = codecs.model if isinstance(request, LocalRequest) else codecs.encoder
+            self._weights = codec.decode_vector("weights", request.weights)
 
     def run_forward(self, attempt: Attempt) -> ForwardReply | LocalReply | EmptyReply:
         context, request, node = self._context, attempt.request, attempt.node
         model, seed, encoder_size = context.model, request.dropout_seed, context.model.encoder_parameter_count
+        self._seed = seed
         indexes = get_sample_indexes(
             request.permutation_seed,
             node.index,
@@ -107,13 +131,13 @@ class _NodeVisit:
         rows = find_labelled_rows(model.spec, batch.tasks)
         gradient = None
         if len(rows) < len(batch):
-            activations, gradient = run_local_visit(model, context.weights, batch, seed)
+            activations, gradient = run_local_visit(model, self._weights, batch, seed)
         else:
-            self._encoder_pass = EncoderPass(model, context.weights[:encoder_size], batch, seed)
+            self._encoder_pass = EncoderPass(model, self._weights[:encoder_size], batch, seed)
             activations = self._agent.send_activations(context, self._encoder_pass.activations)
             if isinstance(attempt, LocalAttempt):
                 cut_gradient, gradient = run_trunk(
-                    model, context.weights, activations, batch.tasks, batch.labels, seed
+                    model, self._weights, activations, batch.tasks, batch.labels, seed
                 )
                 gradient = gradient[:encoder_size] + self._compute_encoder_gradient(cut_gradient)
         fields = (
@@ -123,11 +147,20 @@ class _NodeVisit:
             np.ascontiguousarray(batch.labels[rows], np.int32).data,
             None,
         )
-        return ForwardReply(*fields) if gradient is None else LocalReply(*fields, gradient.data)
+        return (
+            ForwardReply(*fields)
+            if gradient is None
+            else LocalReply(*fields, self._encode_gradient(gradient))
+        )
 
     def run_backward(self, request: BackwardRequest) -> BackwardReply:
         gradient = self._compute_encoder_gradient(np.asarray(request.cut_gradient))
-        return BackwardReply(request.visit, np.ascontiguousarray(gradient, np.float32).data)
+        return BackwardReply(request.visit, self._encode_gradient(gradient))
+
+    def _encode_gradient(self, gradient: Vector) -> memoryview:
+        is_whole = len(gradient) == self._context.model.parameter_count
+        codec = self._codecs.model if is_whole else self._codecs.encoder
+        return codec.encode_vector(np.ascontiguousarray(gradient, np.float32), self._seed)
 
     def _compute_encoder_gradient(self, cut_gradient: Vector) -> Vector:
         return self._agent.send_gradient(self._context, self._encoder_pass.run_backward(cut_gradient))

@@ -55,6 +55,7 @@ from guildhall.learning.vectors import compute_norm
 from guildhall.learning.verdict import Verdict
 from guildhall.scoring.rules import EvaluateRules
 from guildhall.worker.attempts import ConsentingAttempt
+from guildhall.worker.passes import ConsentingRequests
 from guildhall.worker.plan import StepPlan as WorkerPlan
 from guildhall.worker.updates import ShardUpdates
 
@@ -247,6 +248,7 @@ class ShardRunner:
         passes = create_passes(model)
         parent = ModelState(plan.weights, checkpoint.second_moment)
         updates = ShardUpdates(worker_plan, parent, self._bind_rules(plan), passes)
+        requests = ConsentingRequests(passes, worker_plan, plan.weights)
         context = VisitContext(plan.step, model, plan.weights, plan.scale)
         score_update = self.scorer.bind_step(plan.scoring, plan.weights)
         scores = np.zeros((len(plan.control.members), len(self.scorer.subset_sizes)), np.int64)
@@ -254,13 +256,17 @@ class ShardRunner:
 
         async def visit_members() -> None:
             for member in shard.start_step(worker_plan):
-                job = visit_member(shard, passes, member, self.cooperative.agents[member.member_id], context)
+                agent, is_protected = (
+                    self.cooperative.agents[member.member_id],
+                    member.member_id in plan.protected_ids,
+                )
+                job = visit_member(shard, passes, member, agent, context, None if is_protected else requests)
                 if job is None:
                     continue
                 shard.record_verdict(member.member_id, await updates.filter_gradient(job))
                 if (update := updates.applied.pop(member.index, None)) is None:
                     continue
-                if member.member_id in plan.protected_ids:
+                if is_protected:
                     protected_updates[member.index] = update.value.copy()
                 else:
                     scores[member.index] = score_update(update.value, member.index)

@@ -7,6 +7,7 @@ import random
 import numpy as np
 from msgspec.structs import replace
 
+from guildhall.agent import visits
 from guildhall.agent.main import run_agent
 from guildhall.formats.wire.agent_messages import LocalRequest, Pong
 
@@ -82,3 +83,8 @@ def run_jittering_agent(config_path):
         asyncio.get_running_loop().call_later(generator.uniform(0, 0.03), send_message, reply)
 
     run_agent(config_path, intercept_reply)
+
+
+def run_split_only_agent(config_path):
+    visits.MAX_LOCAL_TRUNK_PARAMETERS = 0
+    run_agent(config_path)
