@@ -1,4 +1,4 @@
-"""A main module whose workers request the same samples in every epoch, so that two runs are comparable."""
+"""A main module whose workers use the same seeds in every epoch and step, so that two runs are comparable."""
 
 import sys
 
@@ -6,7 +6,9 @@ from guildhall.cli.main import main
 
 if __name__ == "__main__":
     if sys.argv[1] == "worker":
-        from guildhall.worker import visits
+        from guildhall.worker import passes, plan, visits
 
-        visits.derive_permutation_seed = lambda seed, epoch: seed
+        plan.derive_permutation_seed = lambda seed, epoch: seed
+        visits.derive_visit_seed = lambda seed, step, member_index: member_index
+        passes.derive_weights_seed = lambda seed, step: seed
     main()

@@ -46,6 +46,9 @@ def is_faulty_step(step):
 def run_faulty_agent(config_path):
     """Inject the fault that the agent's member_id names."""
     member_id = config_path.stem.removesuffix("-node-0")
+    if member_id in ("duplicating", "short-gradient", *LATE_FIELDS):
+        # These have split visits, and the others local ones.
+        visits.MAX_LOCAL_TRUNK_PARAMETERS = 0
 
     def intercept_reply(request, reply, send_message):
         field, corrupt_field = CORRUPTIONS.get(member_id, ("", None))
