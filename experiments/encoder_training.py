@@ -17,13 +17,13 @@ from experiments.protected_training import generate_visits
 from guildhall.accounting import noise_floor
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.validation_draw import ValidationDraw
-from guildhall.backends.selection import get_protected_backend
 from guildhall.data.batch import Batch
 from guildhall.data.examples import encode_examples
 from guildhall.formats.weights import Vector
 from guildhall.learning import importance
 from guildhall.learning import update as optimizer
 from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.traversal import run_visit
 from guildhall.models.factory import build_model
 from guildhall.models.options import complete_options
 from guildhall.system.runtime import configure_allocator
@@ -63,7 +63,7 @@ class ProtectedTraining:
 
     def compute_update(self, batch: Batch) -> Vector:
         """Return the update before its noise."""
-        _, update = get_protected_backend(self.model).run_visit(self.weights, batch, 0, None)
+        update = run_visit(self.model, self.weights, batch)
         scale = optimizer.compute_scale(self._policy, self._second_moment)
         rate = optimizer.get_learning_rate(self._policy, self.version)
         floor_count = noise_floor.count_floor_samples(self.model.spec, len(batch))

@@ -13,7 +13,7 @@ from guildhall.backends.post_norm.codegen import Dimensions
 from guildhall.backends.post_norm.encoder import Encoder
 from guildhall.backends.post_norm.evaluation import EncoderBatch
 from guildhall.backends.post_norm.kernels import Kernels
-from guildhall.backends.selection import get_backend, get_protected_backend
+from guildhall.backends.selection import get_backend
 from guildhall.data.batch import Batch
 from guildhall.data.examples import Example, encode_examples
 from guildhall.errors import InvalidInputError
@@ -112,8 +112,14 @@ def test_masked_sample_uses_the_state_at_its_mask(tmp_path):
 
 
 @pytest.mark.parametrize(("cpu", "features"), [("haswell", "+avx,+avx2,+fma"), ("x86-64", "+sse2")])
-@pytest.mark.parametrize(("dtype", "tolerance"), [(np.float32, 1e-5), (np.float64, 1e-12)])
-def test_kernels_for_an_older_cpu_give_the_same_gradient(model, batch, cpu, features, dtype, tolerance):
+@pytest.mark.parametrize(
+    ("dtype", "tolerance", "uses_winograd"),
+    [(np.float32, 1e-5, False), (np.float32, 1e-5, True), (np.float64, 1e-12, False)],
+)
+def test_kernels_for_an_older_cpu_give_the_same_gradient(
+    model, batch, monkeypatch, cpu, features, dtype, tolerance, uses_winograd
+):
+    monkeypatch.setattr(products, "WINOGRAD_CPUS", [cpu] * uses_winograd)
     if not set(features.split(",")) <= set(Target().features.split(",")):
         pytest.skip(f"this CPU lacks {features}")
     target = Target(cpu=cpu, features=features, dtype=np.dtype(dtype))
@@ -167,43 +173,22 @@ def test_visits_cache_frozen_layers_only_for_a_dataset_that_fits(
     np.testing.assert_array_equal(gradients[:2], gradients[-2:])
 
 
-@pytest.mark.parametrize("target", [Target(), Target(cpu="haswell", features="+avx,+avx2,+fma")])
-def test_integer_product_neither_overflows_nor_hides_an_undefined_row(target):
-    if not (products.has_integer_products(Target()) and products.has_integer_products(target)):
-        pytest.skip("this CPU has no integer products")
-    kernels, random = Kernels(Dimensions(64, 2, 1e-12), target, uses_integers=True), np.random.default_rng(0)
-    weights = random.standard_normal((1024, 64), np.float32)
-    weights[:, 0], weights[:, 1], weights[1:, 2] = 0, 1, 0
-    # A row that is parallel to a column gives the largest sum, and a single element the largest integer.
-    magnitudes = np.logspace(-12, 12, 64, dtype=np.float32)[:, None]
-    rows = np.concatenate([weights.T * magnitudes, -weights.T, [[np.nan] * 1024, [1e30] * 1024]], dtype="f4")
-    output = kernels.multiply_rows(
-        np.ascontiguousarray(rows), kernels.pack_weights(weights), np.zeros(64, "f4")
+@pytest.mark.parametrize("inner_count", [64, 1536])
+def test_winograd_product_has_the_error_of_float32_at_any_magnitude(monkeypatch, inner_count):
+    monkeypatch.setattr(products, "WINOGRAD_CPUS", [Target().cpu])
+    kernels, random = Kernels(Dimensions(64, 2, 1e-12), Target()), np.random.default_rng(0)
+    weights = random.standard_normal((inner_count, 64), np.float32) * np.logspace(-6, 6, 64, dtype="f4")
+    rows = (
+        random.standard_normal((31, inner_count), np.float32) * np.logspace(-15, 15, 31, dtype="f4")[:, None]
     )
-    assert not np.isfinite(output[-2:]).any()
-    rows = rows[:-2].astype(np.float64)
-    norm_products = np.outer(np.linalg.norm(rows, axis=1), np.linalg.norm(weights, axis=0))
-    assert (np.abs(output[:-2] - rows @ weights) <= 1e-3 * norm_products).all()
-
-
-def test_only_protected_visits_use_integers_and_only_if_those_are_accurate(tmp_path, batch, monkeypatch):
-    model = create_model(tmp_path)
-    if not products.has_integer_products(Target()):
-        pytest.skip("this CPU has no integer products")
-    weights = perturb_weights(model)
-    expected = CentralizedModel(model).sum_gradients(weights, batch)
-
-    def measure_error(visit_backend):
-        return compute_relative_error(visit_backend.run_visit(weights, batch, 0, None)[1], expected)
-
-    assert measure_error(get_backend(model)) < 1e-5 < measure_error(get_protected_backend(model)) < 1e-3
-    np.testing.assert_array_equal(
-        get_protected_backend(model).bind_batch(batch, np.ones(len(batch))).compute_logits(weights),
-        LossEvaluator(model, batch).passes.compute_logits(weights),
-    )
-    monkeypatch.setattr(backend, "MAX_INTEGER_ERROR", 1e-6)
-    backend.get_integer_encoder.cache_clear()
-    assert measure_error(get_protected_backend(model)) < 1e-5
+    weights[:, 0], rows[1], rows[2, 1:], rows[-1, -1] = 0, abs(rows[1]), 0, np.nan
+    panels = kernels.pack_weights(weights)
+    assert panels.column_terms is not None
+    output = kernels.multiply_rows(rows, panels, np.zeros(64, "f4"))
+    assert np.isnan(output[-1]).all()
+    rows = rows[:-1].astype(np.float64)
+    norm_products = np.outer(np.linalg.norm(rows, axis=1), np.linalg.norm(weights, axis=0) + 1e-15)
+    assert (np.abs(output[:-1] - rows @ weights) <= 1e-6 * norm_products).all()
 
 
 @pytest.mark.filterwarnings("error")

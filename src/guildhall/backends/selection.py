@@ -34,13 +34,3 @@ def get_backend(model: FlatModel) -> Backend:
     if name not in BACKENDS:
         raise InvalidInputError(f"{BACKEND_VARIABLE}={name!r} is not in {list(BACKENDS)}")
     return BACKENDS[name](model)
-
-
-@functools.lru_cache(maxsize=4)
-def get_protected_backend(model: FlatModel) -> Backend:
-    """Return the backend of protected visits, which may round the factors of their products to 16 bits.
-
-    The resulting error is far below that of the update's rounding to shares, which a recomputation permits.
-    """
-    backend = get_backend(model)
-    return PostNormBackend(model, permits_integers=True) if isinstance(backend, PostNormBackend) else backend

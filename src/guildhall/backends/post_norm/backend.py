@@ -6,7 +6,6 @@ from typing import cast
 
 import numpy as np
 import torch
-from numpy.linalg import norm
 
 from guildhall.backends.compilation.native import Target
 from guildhall.backends.compilation.verification import check_result, create_check_batch, perturb_weights
@@ -16,25 +15,20 @@ from guildhall.backends.interface import BackwardPass, BoundBatch, CutTensor, Fl
 from guildhall.backends.post_norm.cache import FrozenStateCache
 from guildhall.backends.post_norm.encoder import Encoder
 from guildhall.backends.post_norm.evaluation import EncoderBatch
-from guildhall.backends.post_norm.products import has_integer_products
 from guildhall.data.batch import Batch
 from guildhall.formats.weights import Vector
 from guildhall.models.flat import FlatModel
-from guildhall.models.post_norm import PostNormEncoder, PostNormStructure
+from guildhall.models.post_norm import PostNormEncoder
 
 # Of create_check_batch: the shortest sample, and the two with special tokens.
 CHECK_ROWS = np.array([0, -2, -1])
-# Relative to the gradient's norm. Products of integers give about 6e-4 with MiniLM.
-MAX_INTEGER_ERROR = 3e-3
 
 logger = logging.getLogger(__name__)
 
 
 class PostNormBackend(CompiledBackend):
-    def __init__(self, model: FlatModel, permits_integers: bool = False) -> None:
-        """permits_integers lets visits, and no other pass, round the factors of products to 16 bits."""
+    def __init__(self, model: FlatModel) -> None:
         super().__init__(model)
-        self._permits_integers = permits_integers
         self._cache = FrozenStateCache()
         # Most nodes have too many samples to meet one again while it is cached.
         self._visit_cache = FrozenStateCache(stores_only_repeats=True)
@@ -91,51 +85,23 @@ class PostNormBackend(CompiledBackend):
     def _get_visit_encoder(self) -> Encoder | None:
         """The kernels do not reproduce PyTorch's dropout masks, which a replay of the visit uses."""
         encoder = get_encoder(self._model, np.float32)
-        if encoder is None or encoder.has_dropout:
-            return None
-        return (self._permits_integers and get_integer_encoder(self._model)) or encoder
+        return None if encoder is None or encoder.has_dropout else encoder
 
 
 @functools.lru_cache(maxsize=4)
 def get_encoder(model: FlatModel, dtype: type[np.floating]) -> Encoder | None:
     """Return None unless the kernels give the logits and the gradient of eager execution."""
+    batch = create_check_batch(model, is_padded=True)[CHECK_ROWS]
+    weights, sample_weights = perturb_weights(model).astype(dtype), np.linspace(1, 2, len(batch))
     try:
-        encoder = Encoder(model, _describe_structure(model), Target(dtype=np.dtype(dtype)))
-        results = _run_check_pass(model, encoder.dtype, encoder)
-        for result, expected in zip(results, _run_check_pass(model, encoder.dtype, None), strict=True):
+        structure = cast(PostNormEncoder, model.module.encoder).describe_structure()
+        encoder = Encoder(model, structure, Target(dtype=np.dtype(dtype)))
+        passes = EncoderBatch(model, [encoder], FrozenStateCache(), batch, sample_weights)
+        expected_results = EagerBatch(model, batch, sample_weights).compute_gradient(weights)
+        for result, expected in zip(passes.compute_gradient(weights), expected_results, strict=True):
             check_result(result, expected)
     except Exception as reason:
         # Another architecture's layers can fail in any way.
         logger.warning("the encoder runs with padding and without a cache: %r", reason)
         return None
     return encoder
-
-
-@functools.lru_cache(maxsize=4)
-def get_integer_encoder(model: FlatModel) -> Encoder | None:
-    """Return None unless this processor has integer products, and their error is within MAX_INTEGER_ERROR."""
-    exact_encoder = get_encoder(model, np.float32)
-    if exact_encoder is None or not has_integer_products(Target()):
-        return None
-    encoder = Encoder(model, _describe_structure(model), Target(), uses_integers=True)
-    gradient, expected = (_run_check_pass(model, x.dtype, x)[1] for x in (encoder, exact_encoder))
-    if not (error := norm(gradient - expected) / norm(expected)) <= MAX_INTEGER_ERROR:
-        logger.info("visits run in float32, because integer products have relative_error=%.1e", error)
-        return None
-    return encoder
-
-
-def _describe_structure(model: FlatModel) -> PostNormStructure:
-    return cast(PostNormEncoder, model.module.encoder).describe_structure()
-
-
-def _run_check_pass(
-    model: FlatModel, dtype: np.dtype[np.floating], encoder: Encoder | None
-) -> tuple[FloatArray, FloatArray]:
-    """Return the logits and the gradient of fixed inputs. Without encoder, the pass runs eagerly."""
-    batch = create_check_batch(model, is_padded=True)[CHECK_ROWS]
-    inputs = batch, np.linspace(1, 2, len(batch))
-    passes = (
-        EncoderBatch(model, [encoder], FrozenStateCache(), *inputs) if encoder else EagerBatch(model, *inputs)
-    )
-    return passes.compute_gradient(perturb_weights(model).astype(dtype))

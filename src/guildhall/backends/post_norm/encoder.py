@@ -30,16 +30,13 @@ _Layout = Mapping[torch.Tensor, slice]
 class Encoder:
     """Thread-safe. All arrays have the dtype of target. weights is the flat vector or its encoder prefix."""
 
-    def __init__(
-        self, model: FlatModel, structure: PostNormStructure, target: Target, uses_integers: bool = False
-    ) -> None:
+    def __init__(self, model: FlatModel, structure: PostNormStructure, target: Target) -> None:
         _check_shapes(structure)
         self.dtype = target.dtype
         self.has_dropout = structure.permits_dropout and model.dropped_value_count > 0
         self._structure = structure
         norm = structure.embeddings.norm
-        dimensions = Dimensions(len(norm.weight), structure.head_count, norm.eps)
-        self._kernels = Kernels(dimensions, target, uses_integers)
+        self._kernels = Kernels(Dimensions(len(norm.weight), structure.head_count, norm.eps), target)
         layout: dict[torch.Tensor, slice] = {}
         start = 0
         for parameter in list_trainable_parameters(model.module).values():

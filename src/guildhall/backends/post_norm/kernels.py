@@ -40,19 +40,19 @@ class Normalization(NamedTuple):
 class Kernels:
     """Thread-safe. All matrices have one row per token, and at least one row."""
 
-    def __init__(self, dimensions: Dimensions, target: Target, uses_integers: bool = False) -> None:
-        """uses_integers rounds both factors of multiply_rows to 16 bits, and requires float32."""
+    def __init__(self, dimensions: Dimensions, target: Target) -> None:
         if dimensions.head_width % target.vector_size:
             raise UnsupportedModelError(f"{dimensions.head_width=} is not a multiple of {target.vector_size}")
         self.dtype = target.dtype
         self._dimensions = dimensions
         self._target = target
-        self._uses_integers = uses_integers
         builders: dict[_Writer, FunctionBuilder] = {}
         for write in _LAYER_WRITERS:
             write(builders.setdefault(write, FunctionBuilder(target)), dimensions)
-        integer_writers = products.write_rounding, products.write_integer_product
-        for write in integer_writers if uses_integers else [products.write_product]:
+        winograd_writers = products.write_row_scaling, products.write_winograd_product
+        for write in (
+            winograd_writers if products.prefers_winograd(target) else [products.write_plain_product]
+        ):
             write(builders.setdefault(write, FunctionBuilder(target)))
         assembly = "\n".join(builder.format_function(write.__name__) for write, builder in builders.items())
         self._engine = compile_assembly(assembly, target, has_variables=True)
@@ -63,21 +63,23 @@ class Kernels:
 
     def pack_weights(self, weights: FloatArray) -> Panels:
         """Return the form of a float32 matrix [inner_count, column_count] that multiply_rows needs."""
-        pack_matrix = products.pack_integers if self._uses_integers else products.pack_floats
-        return pack_matrix(weights, self._target)
+        if products.prefers_winograd(self._target):
+            return products.pack_winograd_weights(weights, self._target)
+        return products.pack_plain_weights(weights, self._target)
 
     def multiply_rows(self, rows: FloatArray, panels: Panels, addend: FloatArray) -> FloatArray:
         """Return addend + rows @ weights. addend is one row or a matrix."""
-        column_count = addend.shape[-1]
-        output = self._allocate_matrix(len(rows), column_count)
-        sizes = len(rows), panels.values.shape[1], column_count, column_count if addend.ndim == 2 else 0
-        if panels.column_units is None:
-            self._call(products.write_product, rows, panels.values, addend, output, *sizes)
+        (row_count, inner_count), column_count = rows.shape, addend.shape[-1]
+        output, padded_count = self._allocate_matrix(row_count, column_count), panels.values.shape[1]
+        sizes = row_count, padded_count, column_count, column_count if addend.ndim == 2 else 0
+        if panels.column_terms is None:
+            self._call(products.write_plain_product, rows, panels.values, addend, output, *sizes)
             return output
-        pairs, row_units = self._allocate_matrix(*sizes[:2]), np.empty(len(rows), self.dtype)
-        self._call(products.write_rounding, rows, pairs, row_units, *rows.shape)
-        factors = pairs, row_units, panels.values, panels.column_units
-        self._call(products.write_integer_product, *factors, addend, output, *sizes)
+        scaled_rows, row_terms = self._allocate_matrix(*sizes[:2]), np.empty((2, row_count), self.dtype)
+        scaled_rows[:, inner_count:] = 0
+        self._call(products.write_row_scaling, rows, scaled_rows, row_terms, *rows.shape, padded_count)
+        factors = scaled_rows, row_terms, panels.values, panels.column_terms
+        self._call(products.write_winograd_product, *factors, addend, output, *sizes)
         return output
 
     def apply_gelu(self, inputs: FloatArray, in_place: bool) -> FloatArray:
