@@ -5,6 +5,7 @@ Huffman coder compresses each plane. A plane of zeros is empty.
 """
 
 import functools
+import threading
 from collections.abc import Sequence
 
 import numpy as np
@@ -15,6 +16,7 @@ from guildhall.backends.vector_kernels import Array, Input, Output
 from guildhall.backends.vector_lanes import Lanes
 from guildhall.errors import InvalidInputError
 from guildhall.formats.wire.model_messages import BytePlanes
+from guildhall.system.zeros import get_zeros
 
 PLANE_COUNT = 4
 PLANE_INPUTS = (Input(np.uint8),) * PLANE_COUNT
@@ -46,17 +48,18 @@ def compress_planes(planes: NDArray[np.uint8]) -> BytePlanes:
     return tuple(memoryview(compressor.compress(plane) if plane.any() else b"") for plane in planes)
 
 
-def decompress_planes(planes: BytePlanes, length: int) -> list[bytes]:
+def decompress_planes(planes: BytePlanes, length: int) -> list[bytes | memoryview]:
     """Raises InvalidInputError unless each plane is empty or has length bytes."""
-    decompressor = zstandard.ZstdDecompressor()
+    decompressor = _get_decompressor(threading.get_ident())
     try:
         if sizes := {zstandard.frame_content_size(plane) for plane in planes if plane.nbytes} - {length}:
             raise InvalidInputError(f"byte planes have {sizes=}; expected {length}")
-        return [decompressor.decompress(plane) if plane.nbytes else _get_zeros(length) for plane in planes]
+        return [decompressor.decompress(plane) if plane.nbytes else get_zeros(length) for plane in planes]
     except zstandard.ZstdError as error:
         raise InvalidInputError(f"a byte plane is malformed: {error}") from error
 
 
-@functools.lru_cache(1)
-def _get_zeros(length: int) -> bytes:
-    return bytes(length)
+@functools.lru_cache(4)
+def _get_decompressor(thread_id: int) -> zstandard.ZstdDecompressor:
+    """A new one would clear about 100 KB, and none is thread-safe."""
+    return zstandard.ZstdDecompressor()

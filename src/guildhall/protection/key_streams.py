@@ -1,6 +1,5 @@
 """Secret seeds, and the pseudorandom bytes from which masks, noise and random rows are made."""
 
-import functools
 import secrets
 
 import numpy as np
@@ -9,6 +8,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from numpy.typing import NDArray
 
 from guildhall.codecs.shares import MASK_TERM_BITS, MaskBits
+from guildhall.system.zeros import get_zeros
 
 SEED_BYTES = 32
 _BLOCK_BYTES = 16
@@ -25,14 +25,9 @@ def expand_key_stream(seed: bytes, byte_count: int) -> NDArray[np.uint8]:
     stream = np.empty(_PREFIX_BYTES + byte_count + _BLOCK_BYTES, np.uint8)
     encryptor = Cipher(algorithms.AES256(seed), modes.CTR(bytes(_BLOCK_BYTES))).encryptor()
     stream.data[:_PREFIX_BYTES] = encryptor.update(bytes(_PREFIX_BYTES))
-    AESGCM(seed).encrypt_into(bytes(12), _get_zeros(byte_count), None, stream.data[_PREFIX_BYTES:])
+    AESGCM(seed).encrypt_into(bytes(12), get_zeros(byte_count), None, stream.data[_PREFIX_BYTES:])
     return stream[:byte_count]
 
 
 def expand_mask_bits(seed: bytes, length: int) -> MaskBits:
     return expand_key_stream(seed, 2 * len(MASK_TERM_BITS) * length).view("<u2").reshape(-1, length)
-
-
-@functools.lru_cache(8)
-def _get_zeros(byte_count: int) -> bytes:
-    return bytes(byte_count)
