@@ -16,15 +16,20 @@ from pathlib import Path
 
 import msgspec
 import typer
+from msgspec.structs import replace
 
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.processes import kill_process_groups
 from guildhall.cluster.readiness import fetch_readiness, wait_for_replicas
 from guildhall.config import LedgerConfig, load_config, write_config
+from guildhall.system.runtime import limit_thread_counts
+from guildhall.testing.checks.evidence import Evidence
+from guildhall.testing.checks.progress import Participation
 from guildhall.testing.recording.driver import Driver
 from guildhall.testing.recording.history import FaultRecord, read_clock
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.recording.runner import record_deployment_run
+from guildhall.testing.results.measurements import measure_run
 from guildhall.testing.results.report import print_report
 from guildhall.testing.results.verification import verify_run
 from guildhall.testing.workload.cooperative import create_cluster_spec
@@ -146,7 +151,7 @@ class Operator:
             process = await asyncio.create_subprocess_exec(*command, stderr=log_file)
         try:
             replicas = tuple(replica for replica in config.topology.replicas if replica.name == name)
-            topology = msgspec.structs.replace(config.topology, replicas=replicas)
+            topology = replace(config.topology, replicas=replicas)
             reason = ""
             async with asyncio.timeout(60):
                 while "is not in version" not in reason:
@@ -215,7 +220,8 @@ async def _pause_groups(pids: set[int]) -> AsyncIterator[None]:
 
 def run_experiment(workload_file: Path, output_directory: Path, seed: int = 1, fault_rounds: int = 0) -> None:
     """OUTPUT_DIRECTORY must not exist. It keeps the cluster, the history and the report."""
-    workload = msgspec.structs.replace(load_config(workload_file, Workload), seed=seed, month_closes=())
+    workload = replace(load_config(workload_file, Workload), seed=seed, month_closes=())
+    limit_thread_counts()
     output_directory.mkdir()
     run = RunDirectory(output_directory)
     operator = Operator(output_directory / "cluster", random.Random(seed))
@@ -232,11 +238,17 @@ def run_experiment(workload_file: Path, output_directory: Path, seed: int = 1, f
                 else operator.run_procedures(driver)
             ),
         )
+    lines = b"".join(msgspec.json.encode(record) + b"\n" for record in operator.records)
+    if fault_rounds:
+        run.faults_file.write_bytes(lines)
+    report = verify_run(run)
     if not fault_rounds:
-        typer.echo("With no procedure counted as a fault:")
-        print_report(verify_run(run))
-    run.faults_file.write_bytes(b"".join(msgspec.json.encode(record) + b"\n" for record in operator.records))
-    print_report(verify_run(run))
+        # The procedures excuse no failed request or skipped member, so they become windows only now.
+        run.faults_file.write_bytes(lines)
+        evidence = Evidence.load(run)
+        impacts = measure_run(evidence, Participation(evidence).counted_steps).fault_impacts
+        report = replace(report, measurements=replace(report.measurements, fault_impacts=impacts))
+    print_report(report)
 
 
 if __name__ == "__main__":

@@ -23,13 +23,14 @@ from guildhall.config.cluster import ConfigurationTracker
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Example, encode_examples
 from guildhall.errors import UnavailableError
+from guildhall.ledger.keyspace.configuration import write_configuration
 from guildhall.ledger.keyspace.transactions import Put
 from guildhall.ledger.months.treasury import Treasury
 from guildhall.schemas.ordered_writes import SUBJECTS_BY_OPERATION, TICKET_HEADER
 from guildhall.transport.certificates import Authority, create_key_and_request
 from tests.api.test_races import MemoryAssets
 from tests.support.coroutines import run_async
-from tests.support.etcd_simulation import create_topology
+from tests.support.etcd_simulation import create_configuration, create_topology
 from tests.support.member_keys import create_signing_key, sign_state
 from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger
 
@@ -423,3 +424,18 @@ async def test_deadline_of_an_upload_grows_with_its_size(monkeypatch):
     api = await create_api()
     send_attempt = await api.prepare_request(Write("PUT /v1/validation-set", "operator"))
     assert (await send_attempt(content=msgspec.json.encode(create_upload("new")).ljust(20 << 20))).is_success
+
+
+@run_async
+async def test_upload_is_stored_again_if_the_configuration_changes_before_the_ledger_names_it():
+    api = await create_api()
+    put_asset, assets = api.ledger.replicas.put_asset, []
+
+    async def put_asset_and_change_configuration(data):
+        assets.append(data)
+        await write_configuration(api.ledger.store, replace(create_configuration(3), version=1, ledger_id=1))
+        return await put_asset(data)
+
+    api.ledger.replicas.put_asset = put_asset_and_change_configuration
+    await api.complete_write(Write("PUT /v1/validation-set", "operator", create_upload("new")))
+    assert len(assets) == 2

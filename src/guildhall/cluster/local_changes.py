@@ -15,7 +15,7 @@ from guildhall.cluster import admin, layout
 from guildhall.cluster.certificate_renewal import get_https_file_name
 from guildhall.cluster.inventory import check_role_counts
 from guildhall.cluster.layout import Role
-from guildhall.cluster.local import LOOPBACK_ADDRESS, LocalCluster
+from guildhall.cluster.local import LOOPBACK_ADDRESS, START_TIMEOUT_SECONDS, LocalCluster
 from guildhall.cluster.placement import PORT_NAMES, count_ports
 from guildhall.cluster.ports import allocate_ports
 from guildhall.cluster.reconfiguration import apply_configuration
@@ -50,6 +50,7 @@ def change_local_cluster(
         cluster.start_processes([name])
         report(f"Started {name}.")
     names = [name for name in cluster.list_names() if cluster.get_role(name) in SERVICE_ROLES]
+    cluster.wait_for_workers([name for name in names if cluster.get_pid(name)], START_TIMEOUT_SECONDS)
     kept_names = [name for name in names if name not in removed_names]
     config = cluster.admin_config
     topology = _collect_topology(cluster, kept_names)

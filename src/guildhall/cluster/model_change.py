@@ -83,14 +83,12 @@ class ModelChange:
     async def commit_change(self, ledger: LedgerClient) -> ControlState:
         """Return the control state after the change. See commit_model_change for the errors."""
         pool, held_out_set = self._validation_samples
-        for batch in filter(None, (pool, held_out_set)):
-            await ledger.replicas.put_asset(encode_batch(batch))
         evaluator = LossEvaluator(self._model, held_out_set or pool)
 
         async def build_next_model(head: Head, control: ControlState) -> NextModel:
             plan = await self.create_plan(ledger.replicas, head, control)
-            for probe in plan.probes:
-                await ledger.replicas.put_asset(encode_batch(probe))
+            for batch in filter(None, (pool, held_out_set, *plan.probes)):
+                await ledger.replicas.put_asset(encode_batch(batch))
             loss, gradient = await asyncio.to_thread(evaluator.compute_gradient_eagerly, plan.weights)
             return NextModel(
                 changes=plan.changes,

@@ -62,9 +62,8 @@ def plan_next_version(
 def _plan_worker_addition(
     current: ClusterConfiguration, desired: ClusterConfiguration
 ) -> ClusterConfiguration | None:
-    """Return current with the workers and API servers of desired, followed by the workers that leave."""
-    names = {worker.name for worker in desired.workers}
-    workers = desired.workers + tuple(worker for worker in current.workers if worker.name not in names)
+    """Return current with the API servers of desired, and with its workers in addition."""
+    workers = tuple({worker.name: worker for worker in current.workers + desired.workers}.values())
     successor = replace(current, workers=workers, api_urls=desired.api_urls)
     # The first version that an operator writes fixes the workers, even if they stay the same.
     return successor if successor != current or current.version == ADOPTED_VERSION else None
@@ -99,6 +98,7 @@ async def apply_configuration(
             try:
                 current, successor = await _fetch_next_version(config, ledger, desired)
                 if successor is None:
+                    await _report_absent_workers(ledger, config.name, current, report)
                     return current
                 if isinstance(successor, ClusterConfiguration):
                     # Even if another operator's write succeeds instead, the next plan is right.
@@ -155,6 +155,21 @@ async def _fetch_next_version(
     if isinstance(successor, ClusterConfiguration) and not current.joint_voters:
         return current, await _check_new_replicas(config, current, desired) or successor
     return current, successor
+
+
+async def _report_absent_workers(
+    ledger: LedgerClient, name: str, configuration: ClusterConfiguration, report: Callable[[str], None]
+) -> None:
+    deadline = time.monotonic() + REPORT_DELAY_SECONDS
+    while True:
+        status = (await Leadership(ledger.store, name).read_leader()).status
+        names = [worker.name for worker in configuration.workers if worker.name not in status.live_workers]
+        if not names:
+            return
+        if time.monotonic() > deadline:
+            report(f"Warning: the leader is not connected to {', '.join(names)}.")
+            return
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
 async def _fetch_membership(

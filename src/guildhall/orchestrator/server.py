@@ -147,9 +147,10 @@ class Orchestrator:
     def _get_initial_warm_up(self) -> WarmUp | None:
         return None if self._pool.statuses else WarmUp("workers", 0, len(self._components.router.workers))
 
-    def _list_warming_workers(self) -> tuple[str, ...]:
+    def _list_warming_workers(self, now: float) -> tuple[str, ...]:
         pool = self._pool
-        warm_names = pool.statuses.keys() - (() if pool.warm_up.progress else pool.warm_up.warming_names)
+        warming_names = () if pool.warm_up.progress else pool.warm_up.warming_names
+        warm_names = pool.get_readiness(now).keys() - warming_names
         return tuple(sorted(set(pool.connected_names) - warm_names))
 
     def _get_status(self, now: float) -> LeaderStatus:
@@ -165,7 +166,7 @@ class Orchestrator:
             live_workers=tuple(sorted(self._pool.connected_names)),
             slow_workers=tuple(sorted(self._slow_peers.slow_names)),
             delay_seconds=self._slow_peers.get_own_delay(),
-            warming_workers=self._list_warming_workers(),
+            warming_workers=self._list_warming_workers(now),
             agent_count=self._pool.count_agents(),
             ready_member_count=len(
                 frozenset[str]().union(*(status.ready_member_ids for status in self._pool.statuses.values()))

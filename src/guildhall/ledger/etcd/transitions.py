@@ -85,7 +85,7 @@ def _plan_stable_transition(
     joint = replace(current, joint_voters=voters)
     if voters and (blocked := _check_remaining_voters(joint, states)):
         return dataclasses.replace(blocked, is_refusal=True)
-    if replicas != current.replicas:
+    if set(replicas) != set(current.replicas):
         return replace(current, replicas=replicas)
     return (_check_new_voters(joint, states) or joint) if voters else None
 

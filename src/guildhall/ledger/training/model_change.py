@@ -80,6 +80,7 @@ async def _lead_epoch(
         basis = apply_events(parent, await leadership.read_events(parent.sequence))
         # The open month may have been settled after the backup, and must then gain no step.
         basis.restore.require_reconciliation()
+        configuration = ledger.tracker.configuration
         model = await build_next_model(head, basis)
         pins = await _begin_steps(leadership, epoch, head)
         if apply_events(parent, pins[0].events).skills != basis.skills:
@@ -90,6 +91,8 @@ async def _lead_epoch(
             _create_payloads, epoch, head, pins, control, checkpoint, model
         )
         incarnations = await ledger.replicas.store_payloads(epoch, head, payloads)
+        if ledger.tracker.configuration != configuration:
+            raise ConflictError("the configuration changed after the assets were stored; repeat the change")
         await leadership.commit_steps(epoch, head, next_head, incarnations, len(model.changes))
     finally:
         heartbeats.cancel()
