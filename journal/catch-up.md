@@ -22,7 +22,9 @@ A visit that fails with `node_error` or `invalid` adds nothing, so a node cannot
 A noisy visit's floor is the noise of eight times its samples. Among six protected members, a quarter more samples from one would add a quarter to everyone's noise.
 So catch-up and periods enlarge a noisy visit only up to an eighth of the noise that the step has anyway.
 
-## A wrong guess
+## Wrong guesses
 
 We first left out `slow_nodes`, as a lasting condition. In the simulator, three pauses of 2 s within 15 s made a member count as slow, and it supplied 85% of its quota.
 With that reason included it supplies exactly 100%.
+
+Absences before a member's first visit also counted at first. The order in which agents connect then changed the quotas of the first steps, and two runs that should give identical models did not.

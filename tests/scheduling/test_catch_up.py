@@ -10,7 +10,7 @@ from guildhall.accounting.entries import Reason, create_entries, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.pay_audit import PayAuditor
 from guildhall.accounting.records import decode_record
-from guildhall.accounting.schedule import advance_backlogs
+from guildhall.accounting.schedule import advance_backlogs, list_backlogs
 from guildhall.errors import IntegrityError
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
@@ -43,6 +43,16 @@ def test_only_missed_visits_add_to_a_bounded_backlog(backlog, reason, sample_cou
     entries["reason"], entries["sample_count"] = reason, sample_count
     entries["period_exponent"] = period.bit_length() - 1
     assert advance_backlogs(np.array([backlog]), np.array([10]), entries).tolist() == [expected_backlog]
+
+
+def test_member_that_has_never_been_visited_has_no_backlog():
+    entries, backlogs = create_entries(0), []
+    for reason in Reason.ABSENT, Reason.ABSENT, Reason.NONE, Reason.ABSENT, Reason.ABSENT:
+        previous_backlogs, entries = list_backlogs(entries, 1), create_entries(1)
+        entries["reason"], entries["sample_count"] = reason, 10 * (reason == Reason.NONE)
+        entries["backlog"] = advance_backlogs(previous_backlogs, np.array([10]), entries)
+        backlogs.append(entries["backlog"][0])
+    assert backlogs == [0, 0, 0, 10, 20]
 
 
 @pytest.mark.parametrize(

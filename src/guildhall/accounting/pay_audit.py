@@ -164,12 +164,12 @@ class PayAuditor:
             base_quotas = self._allocation.rotate_quotas(record.step)
         step_quotas = compute_step_quotas(base_quotas, get_periods(entries), record.step)
         backlogs = list_backlogs(self._previous_entries, len(self._control.members))[entries["member_index"]]
-        max_counts = step_quotas + np.minimum(backlogs, compute_max_catch_up(step_quotas))
+        max_counts = step_quotas + backlogs.clip(0, compute_max_catch_up(step_quotas))
         for row in np.flatnonzero(entries["sample_count"] > max_counts):
             member_id = list(quotas)[row]
             raise IntegrityError(
                 f"step={record.step}: entry of {member_id=} has sample_count={entries['sample_count'][row]} "
-                f"with quota={step_quotas[row]} and backlog={backlogs[row]}"
+                f"with quota={step_quotas[row]} and backlog={max(0, backlogs[row])}"
             )
         expected = advance_backlogs(backlogs, step_quotas, entries) * (record.format_version >= 5)
         for row in np.flatnonzero(entries["backlog"] != expected):

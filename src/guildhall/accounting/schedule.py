@@ -43,6 +43,8 @@ MAX_ALIGNMENT_STEP_COUNT = 256
 MISSED_REASONS = (Reason.ABSENT, Reason.LATE, Reason.UNRESPONSIVE, Reason.SLOW_NODES, Reason.NO_CUSTODIAN)
 # These clear a backlog.
 WITHHOLDING_REASONS = (Reason.UNREVIEWED, Reason.UNCONFIRMED, Reason.MODEL_CHANGE)
+# Stands for the backlog of a member that has not begun to train, which has missed nothing.
+NOT_STARTED = -1
 # A backlog grows to the samples of at most this many steps, or of one visit if the period is longer.
 MAX_BACKLOG_STEP_COUNT = 64
 # A visit exceeds its step quota by at most the inverse of this, rounded up.
@@ -135,19 +137,21 @@ def compute_max_catch_up(step_quotas: Integers) -> Integers:
 
 def list_backlogs(entries: Entries, member_count: int) -> Integers:
     """Return the backlogs after the step of entries, by member index."""
-    backlogs = np.zeros(member_count, np.int64)
-    backlogs[entries["member_index"]] = entries["backlog"]
+    backlogs = np.full(member_count, NOT_STARTED, np.int64)
+    is_waiting = np.isin(entries["reason"], (*MISSED_REASONS, *WITHHOLDING_REASONS, Reason.NO_DATA))
+    has_started = ~is_waiting | (entries["backlog"] > 0)
+    backlogs[entries["member_index"][has_started]] = entries["backlog"][has_started]
     return backlogs
 
 
 def advance_backlogs(backlogs: Integers, step_quotas: Integers, entries: Entries) -> Integers:
-    """Return the backlogs after the step of entries. A vetoed visit has supplied its samples too."""
+    """Return the column backlog of entries. A vetoed visit has supplied its samples too."""
     limits = (step_quotas * (MAX_BACKLOG_STEP_COUNT // get_periods(entries)).clip(1)).clip(max=MAX_STEP_QUOTA)
     is_missed = np.isin(entries["reason"], MISSED_REASONS) & (entries["sample_count"] == 0)
-    added_counts = (limits - backlogs).clip(0, step_quotas) * is_missed
+    added_counts = (limits - backlogs).clip(0, step_quotas) * (is_missed & (backlogs != NOT_STARTED))
     supplied_counts = (entries["sample_count"] - step_quotas).clip(0)
     is_kept = ~np.isin(entries["reason"], WITHHOLDING_REASONS)
-    return np.asarray((backlogs + added_counts - supplied_counts) * is_kept, np.int64)
+    return np.asarray((backlogs.clip(0) + added_counts - supplied_counts) * is_kept, np.int64)
 
 
 def find_illegal_period_changes(previous_periods: Integers, periods: Integers, step: int) -> Integers:

@@ -69,6 +69,8 @@ class _Member:
     rules: Rules = ()
     period: int = 1
     backlog: int = 0
+    # Whether a missed visit would add to backlog.
+    has_started: bool = False
     nodes: dict[str, _Node] = field(default_factory=dict)
 
 
@@ -110,7 +112,8 @@ class ReferenceSchedule:
         min_counts, max_counts = self.compute_quota_bounds(record.step)
         columns = ["member_index", "reason", "node_index", "sample_start", "sample_count", "lag", "backlog"]
         for member in members:
-            member.backlog *= member.is_enrolled
+            if not member.is_enrolled:
+                member.backlog, member.has_started = 0, False
         for index, reason, node_index, start, count, lag, backlog in entries[columns].tolist():
             member = members[index]
             found = list(self._check_reason(record.step, index, member, Reason(reason), count))
@@ -338,11 +341,16 @@ def _check_backlog(
     low = high = 0 if reason in _WITHHOLDING_REASONS else previous
     if sample_count:
         low -= math.ceil(max_quota / 4)
-    elif reason in _MISSED_REASONS:
+    elif reason in _MISSED_REASONS and member.has_started:
         low, high = (
             max(previous, min(previous + quota, quota * max(1, 64 // member.period), 65535))
             for quota in (min_quota, max_quota)
         )
+    member.has_started = backlog > 0 or reason not in {
+        *_MISSED_REASONS,
+        *_WITHHOLDING_REASONS,
+        Reason.NO_DATA,
+    }
     if not low <= backlog <= high:
         yield ScheduleRule.QUOTA, f"has {backlog=} after {previous}; expected {max(0, low)} to {high}"
 
