@@ -21,6 +21,7 @@ from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain, Ma
 from guildhall.accounting.records import ScoringSubset, decode_record
 from guildhall.client.key_files import SigningKey
 from guildhall.config import load_config
+from guildhall.formats.entries import Codec
 from guildhall.formats.weights import Checkpoint, decode_checkpoint, encode_checkpoint
 from guildhall.schemas import ProfileReceipt
 from guildhall.testing.checks.evidence import Evidence
@@ -96,6 +97,16 @@ def apply_update_twice(run):
 def apply_update_twice_with_matching_fingerprint(run):
     apply_update_twice(run)
     run.entries["fingerprint"][run.list_applied_indexes()[0]] *= 2
+
+
+@expect_detection("recomputation")
+def conceal_the_rounding_of_a_visit(run):
+    run.entries["codec"][run.list_applied_indexes()[0]] = Codec.FLOAT32
+
+
+@expect_detection("recomputation")
+def conceal_the_rounding_of_the_trunk(run):
+    run.entries["codec"][run.list_applied_indexes()[0]] = Codec.INT8_SPLIT
 
 
 @expect_detection("recomputation")
