@@ -22,13 +22,15 @@ from guildhall.models.post_norm import PostNormEncoder
 
 # Of create_check_batch: the shortest sample, and the two with special tokens.
 CHECK_ROWS = np.array([0, -2, -1])
+# An eager pass takes several times as long as the kernels, and each node's process starts with a check.
+PERIODIC_CHECK_SAMPLE_COUNT = 2
 
 logger = logging.getLogger(__name__)
 
 
 class PostNormBackend(CompiledBackend):
     def __init__(self, model: FlatModel) -> None:
-        super().__init__(model)
+        super().__init__(model, PERIODIC_CHECK_SAMPLE_COUNT)
         self._cache = FrozenStateCache()
         # Most nodes have too many samples to meet one again while it is cached.
         self._visit_cache = FrozenStateCache(stores_only_repeats=True)
