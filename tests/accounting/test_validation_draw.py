@@ -41,7 +41,7 @@ def test_held_out_loss_is_due_at_multiples_of_the_interval():
 @pytest.mark.parametrize(
     ("fields", "expected"),
     [
-        ({}, [256, 256, 512, 1024]),
+        ({}, [256, 256, 384, 1024]),
         ({"scoring": "direct"}, [256] * 4),
         ({"max_validation_draw_size": 0}, [256] * 4),
         ({"validation_draw_size": 2048}, [2048] * 4),
@@ -56,4 +56,4 @@ def test_draw_grows_with_the_duration_of_a_step(fields, expected):
 def test_larger_quota_needs_a_proportionally_smaller_draw():
     control = replace(CONTROL, policy=TrainingPolicy())
     draws = [create_draw(control, random.Random(0), 0.75, quota) for quota in (2, 10, 20, 114)]
-    assert [draw.sample_count for draw in draws] == [1024, 1024, 512, 256]
+    assert [draw.sample_count for draw in draws] == [960, 960, 480, 256]

@@ -1,6 +1,5 @@
 """Which samples a step is scored on, and on which and when its model's loss is reported."""
 
-import math
 import random
 
 import numpy as np
@@ -76,7 +75,7 @@ def create_draw(
     if (min_size := get_draw_size(control)) is None:
         return None
     period_seconds = SECONDS_PER_DRAW * max(1, mean_quota / REFERENCE_QUOTA)
-    size = min_size * max(1, math.ceil(step_seconds / period_seconds))
+    size = max(min_size, round(min_size * step_seconds / period_seconds))
     return ValidationDraw(generator.getrandbits(SEED_BIT_COUNT), min(size, get_max_draw_size(control.policy)))
 
 
