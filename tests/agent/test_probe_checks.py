@@ -8,13 +8,15 @@ from guildhall.accounting.profiles import MaxSkillGain, MaxTotalSkillGain
 from guildhall.accounting.records import compute_sha256
 from guildhall.agent import probe_checks
 from guildhall.agent.probe_checks import ProbeChecker, ReceivedProbe, describe_mismatch
+from guildhall.codecs.probe_gradients import decode_gradient
 from guildhall.config import SyntheticSource
 from guildhall.data.batch import decode_batch
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.errors import ProfileRefusedError
 from guildhall.formats.wire.agent_messages import InputsMissing, ShareReply
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.skill_baseline import evaluate_probe, merge_probe_results
+from guildhall.learning.quantization import quantize_vector
+from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe, merge_probe_results
 from guildhall.models.factory import build_model
 from guildhall.worker.share_requests import encode_probe
 from tests.agent import test_shares
@@ -107,6 +109,34 @@ def test_small_errors_are_a_mismatch_only_if_they_follow_the_update(model, probe
     assert (
         bool(describe_mismatch(ReceivedProbe(0, "skill", evaluator, weights, result, update))) == is_aligned
     )
+
+
+def test_gradient_that_another_host_has_rounded_is_no_mismatch(model, dataset, probe, tmp_path):
+    batch = decode_batch(probe.samples)
+    result = evaluate_probe(LossEvaluator(model, batch), model.initial_weights)
+    rounded = quantize_vector(result.gradient, result.gradient_norm, np.random.default_rng(0))
+    error = result.gradient_error + rounded.product_error
+    result = result._replace(gradient=rounded.decode_vector(), gradient_error=error)
+
+    for is_precise in False, True:
+        runner = create_runner(model, dataset, tmp_path)
+        assert send_probe(runner, model, encode_probe(batch, result, 0, is_precise=is_precise)).sealed_seed
+
+
+@pytest.mark.parametrize("offset", [-1e-3, 1e-3])
+def test_limit_within_the_gradients_error_gets_the_float64_verdict(model, probe, offset):
+    evaluator, weights = LossEvaluator(model, decode_batch(probe.samples)), model.initial_weights
+    gradient = decode_gradient(probe.gradient, len(weights))
+    result = evaluate_probe(evaluator, weights)._replace(
+        gradient=gradient, gradient_error=probe.gradient_error
+    )
+    exact_gradient = evaluator.compute_gradient_float64(weights)[1]
+    for update in np.random.default_rng(0).normal(size=(10, len(weights))).astype(np.float32):
+        limit = -exact_gradient @ update + offset * probe.gradient_error * np.linalg.norm(update)
+
+        violation = SkillBaseline(evaluator, weights, result).find_directional_violation(update, 1, limit)
+
+        assert (violation is not None) == (offset < 0)
 
 
 def test_samples_may_be_omitted_only_if_the_previous_request_had_them(model, dataset, probe, tmp_path):

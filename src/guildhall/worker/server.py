@@ -289,7 +289,7 @@ class WorkerServer:
         channel.max_frame_bytes = max(
             channel.max_frame_bytes, FLOAT32_BYTES * value_count + FRAME_OVERHEAD_BYTES
         )
-        # A ShareRequest has the weights, the scale and a gradient for each rule.
+        # A protected node receives at most the weights, the second moment and a gradient for each rule.
         vector_count = 2 + MAX_RULE_COUNT if has_custodian else 1
         request_bytes = FLOAT32_BYTES * model.parameter_count * vector_count + channel.max_frame_bytes
         channel.max_buffered_bytes = MAX_UNSENT_REQUESTS * request_bytes
