@@ -1,7 +1,7 @@
 """Measures each task's accuracy and each member's pay on a local cluster of nine members with CLINC150.
 
 The first three members have disclosure, and alone hold the first task. All nine have equally many rows, and
-every setting but the learning rate of MiniLM is the default. Compare a run with one in which all consent.
+every setting is the default. Compare a run with one in which all consent.
 """
 
 import json
@@ -16,8 +16,8 @@ import typer
 from experiments.datasets import read_clinc_examples
 from experiments.protected_capture import write_source
 from experiments.protected_designs import evaluate_weights
-from experiments.step_recovery import MINILM_FIELDS, MINILM_LEARNING_RATE
-from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
+from experiments.step_recovery import MINILM_FIELDS
+from guildhall.accounting.manifest import ModelSpec
 from guildhall.cluster.generation import complete_new_model
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import ClusterSpec, MemberSpec, format_member_id
@@ -71,7 +71,6 @@ def measure_cooperative(
         model=model,
         validation=write_source(output_directory / "validation.jsonl", splits["val"]),
         members=members,
-        policy=TrainingPolicy(learning_rate=MINILM_LEARNING_RATE) if minilm else TrainingPolicy(),
         seed=seed,
     )
     (output_directory / "model.json").write_bytes(msgspec.json.encode(model))
