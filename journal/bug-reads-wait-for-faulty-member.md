@@ -32,3 +32,5 @@ One run of 8 members with 50 reads/s on four cores, between the two fixes. The b
 | A random replica is paused; slow | 157; 61 |
 | An API server is paused; slow | 289; 279 |
 | The etcd leader is slow | **6,177** |
+
+After the second fix, three faults of the last kind had 107, 182 and 129 ms.

@@ -26,6 +26,17 @@ A process that is blocked by its own work for less than half of the time has a m
 
 A decision stands for 10 s, and twice as long at each repetition, because a process under a quota looks healthy as soon as it is idle.
 
+The leader was replaced after 3.0 and 3.8 s, and one of two workers was avoided after 3.0 and 3.5 s. The rates are from 10 s after the fault began, relative to the 6 s before the first fault, in one run each:
+
+| Slow process | Period, s | Detection off | Detection on |
+| --- | --- | --- | --- |
+| The leader, with 16 members | 0.2 | Not run | 109% |
+| One of two workers, with 16 members | 0.2 | Not run | 77% |
+| The leader, with 8 members | 0.5 | 81%, after a takeover for late heartbeats | 93% |
+| One of two workers, with 8 members | 0.5 | 21% | **44%** |
+
+The last row misses the target of 70%. Once the fault had ended, and before the worker returned, the rate was 67%. The likely cause of the difference is that an avoided worker's scorers, which the fault throttles too, still take jobs from their host's queue.
+
 **What failed.** With one limit for both directions, a recovering worker's median crossed it twice, which doubled its next absence. It now returns only when its 90th percentile is normal.
 
 **What remains.** A process that runs for more than half of the time is not detected, nor is a slow scorer or disk. A worker whose link becomes 15 ms longer for good is avoided until `round_trip_seconds` declares that, even if steps take seconds.
@@ -60,5 +71,7 @@ So we compared simultaneous runs of etcd alone, with seven clients, a follower w
 | Before | 4.4, 4.7, 5.4, 5.5, 8.3, 8.8, 14.0, 16.0 |
 | All three changes | 1.4, 2.6, 2.7, 2.9, 3.2, 5.7, 7.0, 7.4 |
 | And [the second candidate's term](bug-reads-wait-for-faulty-member.md), run later | 1.5, 1.9, 3.3, 3.4, 3.7, 4.7, 4.9, 5.2 |
+
+A last run of a whole cluster with all changes had a gap of 6.2 s, and then about one step per period. So the elections no longer repeat, but the first gap of a whole cluster has not measurably improved.
 
 The cost is that etcd's own election, which follows a cut of only the leader's peer port, starts after 1 to 2 s instead of 0.5 to 1 s.
