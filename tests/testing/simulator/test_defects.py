@@ -26,6 +26,7 @@ from guildhall.testing.simulator.faults import Fault, Phase
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
 from guildhall.testing.simulator.run import run_scenario, run_seed
 from guildhall.worker import updates
+from guildhall.worker.coordination import StepCounts
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.shard import Shard
 from guildhall.worker.training import EpochTrainer
@@ -171,7 +172,7 @@ def continue_without_a_silent_host(monkeypatch):
             async with asyncio.timeout(0.5 if topic.name.startswith("update") else None):
                 return await receive_slice(self, sender, topic, template)
         except TimeoutError:
-            return CountedSum(np.zeros_like(template))
+            return CountedSum(np.zeros_like(template), (0,) * len(StepCounts._fields))
 
     monkeypatch.setattr(Collective, "_receive_slice", receive_slice_or_zeros)
     # The orchestrator compares the hosts' models, and the replicas would refuse these steps.
