@@ -132,7 +132,8 @@ def _write_topology(cluster: LocalCluster, names: Collection[str], topology: Top
     for path in paths:
         _update_file(path, topology=msgspec.to_builtins(topology))
     workers = msgspec.to_builtins(topology.workers)
-    for name in cluster.list_names("agent"):
+    # A running agent stores the addresses that it learns, and would reconnect if its file changed.
+    for name in itertools.filterfalse(cluster.get_pid, cluster.list_names("agent")):
         if not any(worker in workers for worker in _read_fields(cluster, name)["workers"]):
             _update_file(cluster.get_config_path(name), workers=workers)
 
