@@ -22,6 +22,10 @@ In 5,000 visits of 8 samples with one rule, it checked one visit in 75, which to
 A sampled check runs after the reply. Before the reply, it would make one of 400 nodes a straggler in almost every step, and would stop only the one update in 75 that it happens to see.
 A probe that is new to the process is checked before the reply. That measures the cost, and stops a service that is always wrong at the first visit.
 
+That first check took 52 to 63 ms in a forked agent, against 16 to 26 for a later one, and every step of the first hundred had several. A process's first float64 pass was also compared with eager execution,
+which touched 12 MB. The agent now does that on synthetic samples when it starts, as a worker does, and the first check takes 22 to 29 ms. If the first update is vetoed, the check follows that reply.
+A first check in float32 was rejected on paper: finding a loss that is wrong by 1e-7 needs a float64 forward pass, which leaves a gain of an eighth.
+
 After a mismatch the node writes a file, and checks every visit before it replies. Stopping for good would be no safer, and one bit error would then need an administrator.
 
 The gradient arrives [rounded](model-deltas.md), with a claimed bound on its product with a unit vector. The check tests that bound for every coordinate axis and for the update that passed.

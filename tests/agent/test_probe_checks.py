@@ -1,10 +1,12 @@
+import contextlib
 import random
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.profiles import MaxSkillGain, MaxTotalSkillGain
+from guildhall.accounting.profiles import MaxSkillGain, MaxTotalSkillGain, MaxUpdateNorm
 from guildhall.accounting.records import compute_sha256
 from guildhall.agent import probe_checks
 from guildhall.agent.probe_checks import ProbeChecker, ReceivedProbe, describe_mismatch
@@ -13,7 +15,7 @@ from guildhall.config import SyntheticSource
 from guildhall.data.batch import decode_batch
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.errors import ProfileRefusedError
-from guildhall.formats.wire.agent_messages import InputsMissing, ShareReply
+from guildhall.formats.wire.agent_messages import InputsMissing, ShareReply, VetoReply
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.quantization import quantize_vector
 from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe, merge_probe_results
@@ -96,6 +98,23 @@ def test_sampled_mismatch_makes_the_node_check_every_visit_after_a_restart_too(
         assert send_probe(checking_runner, model, probe).sealed_seed
         with pytest.raises(ProfileRefusedError):
             send_probe(checking_runner, model, lower_losses(probe))
+
+
+@pytest.mark.parametrize("is_wrong", [False, True])
+def test_new_probe_of_a_vetoed_update_is_checked_after_the_reply(
+    model, dataset, probe, tmp_path, monkeypatch, is_wrong
+):
+    runner, probe = create_runner(model, dataset, tmp_path), lower_losses(probe, is_wrong)
+    monkeypatch.setattr(probe_checks, "describe_mismatch", check := Mock(wraps=describe_mismatch))
+    rules = LENIENT_RULE, MaxUpdateNorm(1e-9)
+    request = test_shares.create_request(model, rules, probes={"skill": compute_sha256(probe.samples)})
+    assert type(runner.run_request(replace(request, probes={"skill": probe}))) is VetoReply
+    assert check.call_count == 0
+    runner.probe_checker.check_drawn_probes()
+
+    with pytest.raises(ProfileRefusedError) if is_wrong else contextlib.nullcontext():
+        assert send_probe(runner, model, probe).sealed_seed
+    assert check.call_count == 1 + is_wrong
 
 
 @pytest.mark.parametrize("is_aligned", [False, True])

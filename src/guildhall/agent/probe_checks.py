@@ -4,6 +4,7 @@ A wrong parent loss or gradient lets any update pass, and recomputing them costs
 therefore checks a secret random sample. See journal/sampled-probe-checks.md.
 """
 
+import functools
 import logging
 import secrets
 import time
@@ -14,10 +15,13 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
+from guildhall.data.synthetic import create_validation_set
 from guildhall.errors import ProfileRefusedError
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.skill_baseline import MIN_NORM, ROUNDING_ERROR, ProbeResult
+from guildhall.learning.vectors import compute_dot_product, compute_norm
+from guildhall.models.flat import FlatModel
 from guildhall.system.durable_files import create_directory, write_file_atomically
 
 # The expected CPU time of the sampled checks, relative to the process's other CPU time.
@@ -31,7 +35,7 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class ReceivedProbe:
-    """result is the service's evaluation of evaluator's samples at weights, against which update passed."""
+    """result is the service's evaluation of evaluator's samples at weights. A rule used it for update."""
 
     step: int
     skill: str
@@ -39,6 +43,14 @@ class ReceivedProbe:
     weights: Vector
     result: ProbeResult
     update: Vector
+
+
+@functools.lru_cache(1)
+def prepare_probe_checks(model: FlatModel) -> None:
+    """A process's first float64 passes are compared with eager execution, which triples a check's time."""
+    evaluator = LossEvaluator(model, create_validation_set(model.spec, 0, 2))
+    evaluator.compute_gradient_float64(model.initial_weights)
+    evaluator.compute_loss_float64(model.initial_weights)
 
 
 def describe_mismatch(probe: ReceivedProbe) -> str | None:
@@ -55,9 +67,10 @@ def describe_mismatch(probe: ReceivedProbe) -> str | None:
     # gradient_error claims a bound on the product with a unit vector. A rule recomputes the gradient wherever
     # that could change its verdict, so it may be large. The verdict relied on it for the update, and errors
     # that were chosen to match the update would be small in each element.
-    norm, errors = np.linalg.norm(gradient), result.gradient - gradient
-    direction = probe.update / max(float(np.linalg.norm(probe.update.astype(np.float64))), MIN_NORM)
-    error = np.maximum(np.abs(errors).max(), abs(errors @ direction))
+    norm, update = compute_norm(gradient), probe.update.astype(np.float64)
+    errors = np.subtract(gradient, result.gradient, out=gradient)
+    update_error = abs(compute_dot_product(errors, update)) / max(compute_norm(update), MIN_NORM)
+    error = np.max([errors.max(), -errors.min(), update_error])
     if not error <= result.gradient_error + ROUNDING_ERROR * norm + FLOAT64_TOLERANCE:
         return f"{subject} has a gradient that is {error:.3g} from this node's, whose norm is {norm:.3g}"
     return None
@@ -99,6 +112,10 @@ class ProbeChecker:
                     raise ProfileRefusedError(mismatch)
             elif self._draw_uniform() * len(probes) * self._check_seconds[probe.evaluator] < budget_seconds:
                 self._drawn_probes.append(probe)
+
+    def draw_new_probes(self, probes: Sequence[ReceivedProbe]) -> None:
+        """Call this after a veto, so that no later update waits for the first check of these probes."""
+        self._drawn_probes += [probe for probe in probes if probe.evaluator not in self._check_seconds]
 
     def check_drawn_probes(self) -> None:
         while self._drawn_probes:

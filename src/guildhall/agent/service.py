@@ -21,7 +21,6 @@ from guildhall.formats.wire.agent_messages import (
     Ping,
     Pong,
     Route,
-    ShareReply,
     VisitFailed,
     VisitRequest,
 )
@@ -173,7 +172,7 @@ class AgentService:
             self._intercept_reply(request, reply, functools.partial(self._send_with_consent, connection))
         else:
             self._send_with_consent(connection, reply)
-        if type(reply) is ShareReply and (checker := self._runner.probe_checker) and checker.has_drawn_probes:
+        if (checker := self._runner.probe_checker) and checker.has_drawn_probes:
             self._tasks.create_task(self._computations.run_computation(None, checker.check_drawn_probes))
 
     def _send_with_consent(self, connection: Connection, message: Message) -> None:

@@ -24,28 +24,40 @@ class HostProbes:
         self._exchange = exchange
 
     async def obtain_probe(
-        self, control: ControlState, step: int, parent: Shared[ModelState], skill: str, owner: str | None
+        self,
+        control: ControlState,
+        step: int,
+        parent: Shared[ModelState],
+        skill: str,
+        owner: str | None,
+        job_count: int = 1,
     ) -> SharedProbe | None:
         """Return None if the probe cannot be evaluated, which blocks the updates of members that name skill.
 
         owner is from ProbeExchange.assign_owners. It must call this even if none of its members names skill.
+        The evaluation is divided into at least job_count jobs, if the probe has enough samples.
         """
         exchange = self._exchange
         if owner == exchange.name:
-            probe = await self._create_probe(control, parent, skill, None)
+            probe = await self._create_probe(control, parent, skill, job_count)
             exchange.send_result(step, skill, probe.result.value if probe else None)
             return probe
         received = await exchange.receive_result(step, skill, owner) if owner else None
-        return await self._create_probe(control, parent, skill, received)
+        return await self._create_probe(control, parent, skill, job_count, received)
 
     async def _create_probe(
-        self, control: ControlState, parent: Shared[ModelState], skill: str, received: ProbeResult | None
+        self,
+        control: ControlState,
+        parent: Shared[ModelState],
+        skill: str,
+        job_count: int,
+        received: ProbeResult | None = None,
     ) -> SharedProbe | None:
         try:
             samples = await self._scoring.load_asset(control.skills[skill].probe)
             if received:
                 return SharedProbe(samples, self._scoring.arena.share_value(received))
-            return SharedProbe(samples, await self._evaluate_probe(parent, samples))
+            return SharedProbe(samples, await self._evaluate_probe(parent, samples, job_count))
         except (ExpiredHandleError, UnavailableError):
             # These are failures of this worker, so its members must move to another.
             raise
@@ -54,13 +66,13 @@ class HostProbes:
             return None
 
     async def _evaluate_probe(
-        self, parent: Shared[ModelState], samples: Shared[Batch]
+        self, parent: Shared[ModelState], samples: Shared[Batch], job_count: int
     ) -> Shared[ProbeResult]:
         scoring = self._scoring
         parts = await asyncio.gather(
             *(
                 scoring.queue.run_shared_job(Priority.URGENT, jobs.evaluate_probe_rows, parent, samples, rows)
-                for rows in scoring.split_rows(len(samples.value))
+                for rows in scoring.split_rows(len(samples.value), job_count)
             )
         )
         if len(parts) == 1:

@@ -35,7 +35,8 @@ class ScoringService:
     def samples_per_job(self) -> int:
         return max(MIN_SAMPLES_PER_JOB, MULTIPLICATIONS_PER_JOB // self.sample_multiplication_count)
 
-    def split_rows(self, row_count: int) -> list[range]:
+    def split_rows(self, row_count: int, preferred_job_count: int = 1) -> list[range]:
         """Return the rows of each job of a pass over row_count samples."""
         part_count = max(1, round(row_count / self.samples_per_job))
+        part_count = max(part_count, min(preferred_job_count, row_count // MIN_SAMPLES_PER_JOB))
         return [range(part.start, part.stop) for part in split_range(0, row_count, part_count)]

@@ -38,6 +38,8 @@ MODEL = "model"
 PROBE = "probe"
 BASELINE = "baseline"
 SHARD_SUM = "shard sum"
+# A worker has three cores by default.
+PROBE_JOBS_PER_WORKER = 3
 
 
 class StepCounts(NamedTuple):
@@ -74,9 +76,14 @@ class HostCoordinator:
         enrolled_members = (member for member in members.values() if member.is_enrolled)
         owners = self._exchange.assign_owners(plan.filter_visited_members(enrolled_members))
         owned_skills = [skill for skill, owner in owners.items() if owner == self._exchange.name]
+        # A protected node's rule waits for its probe while the host has little else to do.
+        job_count = PROBE_JOBS_PER_WORKER * len(self._host.worker_names) if plan.message.session_key else 1
+        job_count //= max(1, len(owned_skills) + len(skills - owners.keys()))
 
         async def share_probe(skill: str) -> None:
-            probe = await self._probes.obtain_probe(plan.control, plan.step, parent, skill, owners.get(skill))
+            probe = await self._probes.obtain_probe(
+                plan.control, plan.step, parent, skill, owners.get(skill), job_count
+            )
             if skill in skills:
                 self._host.broadcast_value(plan.step, f"{PROBE}/{skill}", probe)
 
