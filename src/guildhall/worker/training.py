@@ -191,7 +191,9 @@ class EpochTrainer:
             shares = ShareCollector(plan, services, start_baseline())
             if coordinator:
                 self._start_task(shares.send_basis())
-            components.model_frames.set_model(ModelKey(self._epoch, plan.step), parent)
+            # A coordinator without members would otherwise start the probes only after encoding the model.
+            if self.shard.member_ids:
+                components.model_frames.set_model(ModelKey(self._epoch, plan.step), parent)
             share_requests = ShareRequests(plan, components.model_frames, components.scoring, receive_probe)
         updates = ShardUpdates(plan, parent.value, evaluator.evaluate_rules, components.passes, shares)
         self._collector = GradientCollector(
