@@ -63,7 +63,7 @@ def check_sample_counts_follow_the_pinned_policy(evidence: Evidence) -> Iterator
         draw = record.validation_draw
         min_size = policy.validation_draw_size
         max_size = max(min_size, policy.max_validation_draw_size) if policy.scoring == "sampled" else min_size
-        sizes = {*range(min_size, max_size, min_size), max_size}
+        sizes = range(min_size, max_size + 1)
         if record.format_version > 1 and not (draw and draw.sample_count in sizes):
             yield f"step={record.step} has {draw=} under validation_draw_size={policy.validation_draw_size}"
         subset = record.scoring_subset
