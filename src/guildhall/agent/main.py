@@ -48,7 +48,7 @@ def preload_agent(config: AgentConfig) -> None:
     """Build, compile and run the model, so that agents forked later share that work and memory."""
     model = build_model(config.model)
     prepare_passes(model, is_protected=bool(config.custodian_key))
-    warm_up_agent(model)
+    warm_up_agent(model, is_protected=bool(config.custodian_key))
 
 
 def run_agent(config_path: Path, intercept_reply: ReplyInterceptor | None = None) -> None:
@@ -159,14 +159,14 @@ async def _serve_config(
         # Open no session: a visit reveals the text, and Hello already identifies the dataset.
         while True:
             await run_until_renewal(config, _stay_idle(config))
-    sample_seconds = warm_up_agent(model)
+    is_protected = get_disclosure(config) == Disclosure.PROTECTED
+    sample_seconds = warm_up_agent(model, is_protected=is_protected)
     floor_spec = resolve_local_copy(model.spec)
     visit_log = VisitLog(get_log_directory(config.data_directory, config.name))
     log_reply = UpdateLogger(visit_log).log_reply
     guard = ProfileGuard(config.data_directory / f"profile-{config.name}.toml", config.profile, model.digest)
 
     async def serve_dataset(dataset: Dataset) -> None:
-        is_protected = get_disclosure(config) == Disclosure.PROTECTED
         # Without a session, the node is not visited, and its member can use another.
         while is_protected and (shortage := describe_row_shortage(floor_spec, dataset.sample_count)):
             await run_until_renewal(config, _log_periodically(shortage))
