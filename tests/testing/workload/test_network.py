@@ -1,23 +1,15 @@
 """Latency, jitter and bandwidth of a workload's members."""
 
-import tracemalloc
-
 import msgspec
 import numpy as np
 import pytest
 
-from guildhall.formats.wire.agent_messages import BackwardReply, VisitIdentity, VisitKey
-from guildhall.testing.workload.network import AgentLink, count_encoded_bytes
+from guildhall.testing.workload.network import AgentLink
 from guildhall.testing.workload.spec import Cohort, Workload
 
 
 class Payload(msgspec.Struct):
     data: bytes = b""
-
-
-class NestedPayload(msgspec.Struct):
-    reply: BackwardReply
-    payloads: dict[str, Payload]
 
 
 ONE_MEGABIT = Payload(bytes(125_000))
@@ -29,18 +21,6 @@ def create_workload(**cohort_fields):
 
 def create_link(**cohort_fields):
     return AgentLink(create_workload(**cohort_fields), "member-000", "member-000-node-0")
-
-
-@pytest.mark.parametrize("byte_count", [0, 252, 256, 65_532, 65_536, 4_000_000])
-def test_size_is_that_of_the_encoding_and_copies_no_large_buffer(byte_count):
-    reply = BackwardReply(VisitKey(VisitIdentity(1, 300), 0), np.zeros(byte_count // 4, np.float32).data)
-    message = NestedPayload(reply, {"skill": Payload(bytes(byte_count))})
-    tracemalloc.start()
-    actual_count = count_encoded_bytes(message)
-    _, peak_bytes = tracemalloc.get_traced_memory()
-    tracemalloc.stop()
-    assert actual_count == len(msgspec.msgpack.encode(message))
-    assert peak_bytes < 1_000_000
 
 
 def test_default_link_adds_no_delay_and_latency_alone_is_constant():

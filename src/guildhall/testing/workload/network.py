@@ -1,38 +1,17 @@
 """The simulated connection between one agent and the service."""
 
 import math
-from typing import Any
 
 import msgspec
 
 from guildhall.testing.workload.spec import Workload
 
 BYTES_PER_MEGABIT = 125_000
-# From this size on, MessagePack's header of a buffer is LARGE_HEADER_EXTRA_BYTES longer than an empty one's.
-MIN_LARGE_BUFFER_BYTES = 1 << 16
-LARGE_HEADER_EXTRA_BYTES = 3
 
 
 def count_encoded_bytes(message: msgspec.Struct) -> int:
-    """Return the size of message in MessagePack, without copying its large buffers."""
-    removed_byte_count = 0
-
-    def remove_large_buffers(value: Any) -> Any:
-        nonlocal removed_byte_count
-        if isinstance(value, (memoryview, bytes)):
-            if (byte_count := memoryview(value).nbytes) >= MIN_LARGE_BUFFER_BYTES:
-                removed_byte_count += byte_count + LARGE_HEADER_EXTRA_BYTES
-                return memoryview(b"")
-        elif isinstance(value, msgspec.Struct):
-            fields = {name: remove_large_buffers(getattr(value, name)) for name in value.__struct_fields__}
-            return msgspec.structs.replace(value, **fields)
-        elif isinstance(value, tuple):
-            return tuple(map(remove_large_buffers, value))
-        elif isinstance(value, dict):
-            return {key: remove_large_buffers(item) for key, item in value.items()}
-        return value
-
-    return len(msgspec.msgpack.encode(remove_large_buffers(message))) + removed_byte_count
+    """The copy takes a tenth of the time of a search for the message's buffers in Python."""
+    return len(msgspec.msgpack.encode(message))
 
 
 class _Direction:
