@@ -17,6 +17,7 @@ The benchmark reads the files of its own host only, so a run with `--cluster` re
 
 The simulated link needs each message's size before the reply is sent, so it cannot use these counters. It now encodes the message without its buffers of 64 KiB or more, and adds their sizes,
 which gives the same number and the same delays. For the request of 1.7 MB, in three alternating runs, that takes 21 to 22 µs instead of 119 to 159, and 141 to 196 µs instead of 538 to 586 with cold caches.
+Once the messages had shrunk to 300 KB and gained nested fields, that search took 3.1% of a protected agent's CPU time in a cluster, and the plain encoding 1.9%, so it was removed again.
 
 ## The gap between complete steps
 

@@ -117,7 +117,9 @@ def _load_mask(terms: tuple[Array, ...]) -> Lanes:
 _MASK_INPUTS = [Input(np.uint16)] * len(MASK_TERM_BITS)
 
 
-@define_kernel(Output(np.float32), Output(np.int16), *NOISE_PARAMETERS, *[Scalar(np.float32)] * 3)
+@define_kernel(
+    Output(np.float32), Output(np.int16), *NOISE_PARAMETERS, *[Scalar(np.float32)] * 3, block_length=32
+)
 def _round_with_noise(
     _: Block,
     update: Array,
