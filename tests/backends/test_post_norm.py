@@ -6,13 +6,11 @@ from guildhall.accounting.manifest import Task
 from guildhall.backends.compilation.ir import UnsupportedModelError
 from guildhall.backends.compilation.native import Target
 from guildhall.backends.compilation.verification import perturb_weights
-from guildhall.backends.post_norm import backend, products
+from guildhall.backends.post_norm import backend
 from guildhall.backends.post_norm.backend import get_encoder
 from guildhall.backends.post_norm.cache import FrozenStateCache
-from guildhall.backends.post_norm.codegen import Dimensions
 from guildhall.backends.post_norm.encoder import Encoder
 from guildhall.backends.post_norm.evaluation import EncoderBatch
-from guildhall.backends.post_norm.kernels import Kernels
 from guildhall.backends.selection import get_backend
 from guildhall.data.batch import Batch
 from guildhall.data.examples import Example, encode_examples
@@ -112,14 +110,8 @@ def test_masked_sample_uses_the_state_at_its_mask(tmp_path):
 
 
 @pytest.mark.parametrize(("cpu", "features"), [("haswell", "+avx,+avx2,+fma"), ("x86-64", "+sse2")])
-@pytest.mark.parametrize(
-    ("dtype", "tolerance", "uses_winograd"),
-    [(np.float32, 1e-5, False), (np.float32, 1e-5, True), (np.float64, 1e-12, False)],
-)
-def test_kernels_for_an_older_cpu_give_the_same_gradient(
-    model, batch, monkeypatch, cpu, features, dtype, tolerance, uses_winograd
-):
-    monkeypatch.setattr(products, "WINOGRAD_CPUS", [cpu] * uses_winograd)
+@pytest.mark.parametrize(("dtype", "tolerance"), [(np.float32, 1e-5), (np.float64, 1e-12)])
+def test_kernels_for_an_older_cpu_give_the_same_gradient(model, batch, cpu, features, dtype, tolerance):
     if not set(features.split(",")) <= set(Target().features.split(",")):
         pytest.skip(f"this CPU lacks {features}")
     target = Target(cpu=cpu, features=features, dtype=np.dtype(dtype))
@@ -171,24 +163,6 @@ def test_visits_cache_frozen_layers_only_for_a_dataset_that_fits(
     assert row_counts == [20] * pass_count
     assert len(node_backend._visit_cache._states) == (len(batch) if capacity_ratio == 1 else 0)
     np.testing.assert_array_equal(gradients[:2], gradients[-2:])
-
-
-@pytest.mark.parametrize("inner_count", [64, 1536])
-def test_winograd_product_has_the_error_of_float32_at_any_magnitude(monkeypatch, inner_count):
-    monkeypatch.setattr(products, "WINOGRAD_CPUS", [Target().cpu])
-    kernels, random = Kernels(Dimensions(64, 2, 1e-12), Target()), np.random.default_rng(0)
-    weights = random.standard_normal((inner_count, 64), np.float32) * np.logspace(-6, 6, 64, dtype="f4")
-    rows = (
-        random.standard_normal((31, inner_count), np.float32) * np.logspace(-15, 15, 31, dtype="f4")[:, None]
-    )
-    weights[:, 0], rows[1], rows[2, 1:], rows[-1, -1] = 0, abs(rows[1]), 0, np.nan
-    panels = kernels.pack_weights(weights)
-    assert panels.column_terms is not None
-    output = kernels.multiply_rows(rows, panels, np.zeros(64, "f4"))
-    assert np.isnan(output[-1]).all()
-    rows = rows[:-1].astype(np.float64)
-    norm_products = np.outer(np.linalg.norm(rows, axis=1), np.linalg.norm(weights, axis=0) + 1e-15)
-    assert (np.abs(output[:-1] - rows @ weights) <= 1e-6 * norm_products).all()
 
 
 @pytest.mark.filterwarnings("error")

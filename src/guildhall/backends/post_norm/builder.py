@@ -36,10 +36,6 @@ class Integer:
         """self must not be negative."""
         return Integer(self.builder, self.builder.write_instructions(["udiv i64 {0}, {1}"], self, divisor))
 
-    def broadcast_value(self) -> Expression:
-        templates = ["sitofp i64 {0} to {scalar}", *assembly.SPLAT]
-        return Register(self.builder.write_instructions(templates, self))
-
     def clamp_below(self, stop: "Integer | int") -> "Integer":
         """Return min(self, stop - 1)."""
         templates = ["sub i64 {1}, 1", "call i64 @llvm.smin(i64 {0}, i64 {last})"]

@@ -1,20 +1,23 @@
-"""The kernels of a transformer layer besides its products with frozen weights.
+"""The kernels of a transformer layer. Matrices are row-major, with one row per token and no padding.
 
-Matrices are row-major, with one row per token and no padding.
 A row's result depends only on its own sample, and not on the position of that sample in the batch.
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from guildhall.backends.compilation.elementwise import ELEMENTWISE_OPERATORS
 from guildhall.backends.compilation.elementwise_float64 import FLOAT64_OPERATORS
-from guildhall.backends.compilation.ir import Expression, apply_operator
+from guildhall.backends.compilation.ir import Expression, Operand, apply_operator
+from guildhall.backends.compilation.native import Target
 from guildhall.backends.post_norm.builder import FunctionBuilder, Integer, Pointer
 
+TILE_ROW_COUNT = 6
+# The next panel of weights arrives from memory while this many tiles use the current one.
+PREFETCHING_TILE_COUNT = 8
 # Enough independent sums to hide the latency of a multiplication.
 ATTENTION_TILE_ROW_COUNT = 4
 
@@ -39,6 +42,41 @@ class _Matrix(NamedTuple):
 
     def transpose(self) -> "_Matrix":
         return _Matrix(self.start, self.column_stride, self.row_stride)
+
+
+def get_panel_width(target: Target) -> int:
+    """Return the column count of a panel of weights. The sums of one tile fill 3/4 of the registers."""
+    return target.register_count * 3 // 4 // TILE_ROW_COUNT * target.vector_size
+
+
+def write_product(code: FunctionBuilder, _: Dimensions) -> None:
+    """output = addend + rows @ weights, with float32 weights of shape [panel, inner_count, panel_width].
+
+    An addend_stride of 0 adds one row to all. addend may be output.
+    """
+    rows, weights, addend, output = code.declare_pointers(4)
+    row_count, inner_count, column_count, addend_stride = code.declare_integers(4)
+    panel_width = get_panel_width(code.target)
+    offsets = range(0, panel_width, code.lane_count)
+    for column in code.write_loop(column_count, panel_width):
+        panel = weights.cast_elements("float") + column * inner_count
+        for first_row in code.write_loop(row_count, TILE_ROW_COUNT):
+            # The last tile repeats the last row. It reads all its addends before it stores any sum.
+            tile_rows = [(first_row + index).clamp_below(row_count) for index in range(TILE_ROW_COUNT)]
+            starts = [rows + row * inner_count for row in tile_rows]
+            addends = [addend + row * addend_stride + column for row in tile_rows]
+            sums = [[code.create_variable((x + offset).load_vector()) for offset in offsets] for x in addends]
+            prefetch_step = max(1, panel_width // PREFETCHING_TILE_COUNT)
+            tile_index = (first_row // TILE_ROW_COUNT).clamp_below(PREFETCHING_TILE_COUNT)
+            next_panel = panel + inner_count * (tile_index * prefetch_step + panel_width)
+            for inner in code.write_loop(inner_count):
+                (next_panel + inner * prefetch_step).prefetch_line()
+                vectors = [(panel + inner * panel_width + offset).load_float32_vector() for offset in offsets]
+                for start, row_sums in zip(starts, sums, strict=True):
+                    _add_products(row_sums, (start + inner).broadcast_element(), vectors)
+            for row, row_sums in zip(tile_rows, sums, strict=True):
+                for offset, total in zip(offsets, row_sums, strict=True):
+                    (output + row * column_count + column + offset).store_vector(total.load_vector())
 
 
 def write_gelu(code: FunctionBuilder, _: Dimensions) -> None:
@@ -205,10 +243,8 @@ class _Head:
             for column in code.write_loop(column_count, code.lane_count):
                 sums = [code.create_variable(0) for _ in rows]
                 for inner in code.write_loop(inner_count):
-                    vector = right.locate_element(inner, column).load_vector()
-                    for row, total in zip(rows, sums, strict=True):
-                        factor = left.locate_element(row, inner).broadcast_element()
-                        total.store_vector(total.load_vector() + factor * vector)
+                    factors = [left.locate_element(row, inner).broadcast_element() for row in rows]
+                    _add_products(sums, right.locate_element(inner, column).load_vector(), factors)
                 for row, total in zip(rows, sums, strict=True):
                     output.locate_element(row, column).store_vector(total.load_vector() * scale)
 
@@ -234,6 +270,11 @@ def _write_head_loop(
                 head,
                 [_Matrix(x + first_row * dimensions.width + column, dimensions.width) for x in matrices],
             )
+
+
+def _add_products(sums: Sequence[Pointer], factor: Operand, vectors: Sequence[Expression]) -> None:
+    for total, vector in zip(sums, vectors, strict=True):
+        total.store_vector(total.load_vector() + vector * factor)
 
 
 def _get_operator(code: FunctionBuilder, name: str) -> Callable[..., Expression]:

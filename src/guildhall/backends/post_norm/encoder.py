@@ -14,7 +14,6 @@ from guildhall.backends.compilation.native import Target
 from guildhall.backends.interface import FloatArray
 from guildhall.backends.post_norm.codegen import Dimensions
 from guildhall.backends.post_norm.kernels import Kernels, Normalization
-from guildhall.backends.post_norm.products import Panels
 from guildhall.data.batch import Batch
 from guildhall.models.flat import FlatModel
 from guildhall.models.post_norm import PostNormLayer, PostNormStructure, Projection
@@ -194,7 +193,7 @@ class _Projection:
             self._rank, self._scale = adapter.down.out_features, adapter.scale
 
     @functools.cached_property
-    def _backward_panels(self) -> Panels:
+    def _backward_panels(self) -> FloatArray:
         return self._kernels.pack_weights(self._matrix)
 
     def project_rows(self, weights: FloatArray, rows: FloatArray) -> FloatArray:

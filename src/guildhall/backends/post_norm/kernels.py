@@ -10,16 +10,16 @@ from numpy.typing import NDArray
 from guildhall.backends.compilation.ir import UnsupportedModelError
 from guildhall.backends.compilation.native import Target, allocate_aligned, compile_assembly
 from guildhall.backends.interface import FloatArray
-from guildhall.backends.post_norm import codegen, products
+from guildhall.backends.post_norm import codegen
 from guildhall.backends.post_norm.builder import FunctionBuilder
 from guildhall.backends.post_norm.codegen import Dimensions
-from guildhall.backends.post_norm.products import Panels
 from guildhall.errors import InvalidInputError
 
 # cffi releases the GIL during each call, and refuses an array that is not contiguous.
 _FFI = _cffi_backend.FFI()
-_Writer = Callable[..., None]
-_LAYER_WRITERS: tuple[_Writer, ...] = (
+_Writer = Callable[[FunctionBuilder, Dimensions], None]
+_WRITERS: tuple[_Writer, ...] = (
+    codegen.write_product,
     codegen.write_gelu,
     codegen.write_gelu_gradient,
     codegen.write_norm,
@@ -46,14 +46,9 @@ class Kernels:
         self.dtype = target.dtype
         self._dimensions = dimensions
         self._target = target
-        builders: dict[_Writer, FunctionBuilder] = {}
-        for write in _LAYER_WRITERS:
-            write(builders.setdefault(write, FunctionBuilder(target)), dimensions)
-        winograd_writers = products.write_row_scaling, products.write_winograd_product
-        for write in (
-            winograd_writers if products.prefers_winograd(target) else [products.write_plain_product]
-        ):
-            write(builders.setdefault(write, FunctionBuilder(target)))
+        builders = {write: FunctionBuilder(target) for write in _WRITERS}
+        for write, builder in builders.items():
+            write(builder, dimensions)
         assembly = "\n".join(builder.format_function(write.__name__) for write, builder in builders.items())
         self._engine = compile_assembly(assembly, target, has_variables=True)
         self._functions = {
@@ -61,25 +56,23 @@ class Kernels:
             for write, builder in builders.items()
         }
 
-    def pack_weights(self, weights: FloatArray) -> Panels:
+    def pack_weights(self, weights: FloatArray) -> FloatArray:
         """Return the form of a float32 matrix [inner_count, column_count] that multiply_rows needs."""
-        if products.prefers_winograd(self._target):
-            return products.pack_winograd_weights(weights, self._target)
-        return products.pack_plain_weights(weights, self._target)
+        (inner_count, column_count), panel_width = weights.shape, codegen.get_panel_width(self._target)
+        if column_count % panel_width:
+            raise UnsupportedModelError(f"{column_count=} is not a multiple of {panel_width=}")
+        panels = allocate_aligned(weights.size, np.dtype(np.float32)).reshape(-1, inner_count, panel_width)
+        panels[:] = weights.reshape(inner_count, -1, panel_width).swapaxes(0, 1)
+        return panels
 
-    def multiply_rows(self, rows: FloatArray, panels: Panels, addend: FloatArray) -> FloatArray:
+    def multiply_rows(self, rows: FloatArray, panels: FloatArray, addend: FloatArray) -> FloatArray:
         """Return addend + rows @ weights. addend is one row or a matrix."""
-        (row_count, inner_count), column_count = rows.shape, addend.shape[-1]
-        output, padded_count = self._allocate_matrix(row_count, column_count), panels.values.shape[1]
-        sizes = row_count, padded_count, column_count, column_count if addend.ndim == 2 else 0
-        if panels.column_terms is None:
-            self._call(products.write_plain_product, rows, panels.values, addend, output, *sizes)
-            return output
-        scaled_rows, row_terms = self._allocate_matrix(*sizes[:2]), np.empty((2, row_count), self.dtype)
-        scaled_rows[:, inner_count:] = 0
-        self._call(products.write_row_scaling, rows, scaled_rows, row_terms, *rows.shape, padded_count)
-        factors = scaled_rows, row_terms, panels.values, panels.column_terms
-        self._call(products.write_winograd_product, *factors, addend, output, *sizes)
+        column_count = addend.shape[-1]
+        output = self._allocate_matrix(len(rows), column_count)
+        addend_stride = column_count if addend.ndim == 2 else 0
+        self._call(
+            codegen.write_product, rows, panels, addend, output, *rows.shape, column_count, addend_stride
+        )
         return output
 
     def apply_gelu(self, inputs: FloatArray, in_place: bool) -> FloatArray:
