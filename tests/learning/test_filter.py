@@ -1,5 +1,6 @@
 import functools
 from dataclasses import replace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -16,8 +17,8 @@ from guildhall.accounting.profiles import (
 )
 from guildhall.data.synthetic import create_probe, create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.filter import RuleContext, evaluate_rules
-from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe
+from guildhall.learning.filter import RuleContext, evaluate_cheap_rules_first, evaluate_rules
+from guildhall.learning.skill_baseline import DirectionalCheck, SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.verdict import PASSED, Verdict
 from guildhall.models.factory import build_model
@@ -117,6 +118,22 @@ def test_directional_gain_vetoes_an_update_whose_measured_gain_is_negative(fixtu
     assert measured_gain < 0
     verdict = fixture.evaluate_rules(update, [MaxSkillGain("skill")])
     assert verdict == Verdict(Status.VETOED, Reason.MAX_SKILL_GAIN, 0, pytest.approx(directional_gain, 1e-5))
+
+
+def test_later_rule_that_vetoes_by_a_dot_product_saves_the_passes_of_earlier_ones(fixture, monkeypatch):
+    baseline = fixture.context.get_baseline("skill")
+    monkeypatch.setattr(
+        baseline, "compute_measured_change", measure := Mock(wraps=baseline.compute_measured_change)
+    )
+    rules = [MaxSkillLoss("skill", 10), MaxTotalSkillGain("skill", 10), MaxSkillGain("skill")]
+    for sign, status, pass_count in (-1, Status.VETOED, 0), (1, Status.APPLIED, 2):
+        update = np.float32(sign * 1e-3 * fixture.probe_gradient)
+        verdict = evaluate_cheap_rules_first(
+            update, rules, fixture.context, lambda _: DirectionalCheck(baseline)
+        )
+        assert (verdict.status, measure.call_count) == (status, pass_count)
+        assert verdict == fixture.evaluate_rules(update, rules)
+        measure.reset_mock()
 
 
 def test_zero_update_passes_every_limit_but_not_deny_all(fixture):

@@ -3,7 +3,7 @@
 import logging
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Protocol
 
 import numpy as np
@@ -56,6 +56,22 @@ def evaluate_rules(update: Vector, rules: Sequence[Rule], context: RuleContext) 
     return combine_verdicts(
         evaluate_rule(update, rule, rule_index, context) for rule_index, rule in enumerate(rules)
     )
+
+
+def evaluate_cheap_rules_first(
+    update: Vector, rules: Sequence[Rule], context: RuleContext, get_check: Callable[[str], SkillEvaluator]
+) -> Verdict:
+    """Like evaluate_rules, but run no pass over a probe if any rule rejects the update without one.
+
+    get_check returns a skill's DirectionalCheck.
+    """
+    cheap_context = replace(context, get_baseline=get_check)
+    for rule_index, rule in enumerate(rules if len(rules) > 1 else ()):
+        if not isinstance(rule, MaxTotalSkillGain):
+            verdict = evaluate_rule(update, rule, rule_index, cheap_context)
+            if verdict.status != Status.APPLIED:
+                return verdict
+    return evaluate_rules(update, rules, context)
 
 
 def combine_verdicts(verdicts: Iterable[Verdict]) -> Verdict:

@@ -11,7 +11,7 @@ from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
 from guildhall.formats.weights import Vector
 from guildhall.learning.filter import RuleContext, combine_verdicts, evaluate_rule
-from guildhall.learning.skill_baseline import SkillBaseline, exceeds_limit
+from guildhall.learning.skill_baseline import DirectionalCheck, SkillBaseline
 from guildhall.learning.verdict import Verdict
 from guildhall.scoring.jobs import SharedProbe, create_skill_baseline, evaluate_skill_rule
 from guildhall.scoring.pipes import Priority
@@ -21,23 +21,6 @@ from guildhall.scoring.service import ScoringService
 EvaluateRules = Callable[
     [Shared[Vector], Sequence[Rule], Mapping[str, int], MemberTotals], Awaitable[Verdict]
 ]
-
-
-class _DirectionalCheck:
-    """Finds only the violations that need no pass over the probe."""
-
-    def __init__(self, baseline: SkillBaseline) -> None:
-        self._baseline = baseline
-        self.compute_gain = baseline.compute_gain
-        # Whether the directional change is known to be within the limit.
-        self.has_passed = False
-
-    def find_violation(self, update: Vector, sign: int, limit: float) -> float | None:
-        change = self._baseline.estimate_directional_change(update, sign, limit)
-        if change is not None and exceeds_limit(change, limit):
-            return change
-        self.has_passed = change is not None
-        return None
 
 
 class RuleEvaluator:
@@ -88,11 +71,11 @@ class RuleEvaluator:
             probe.samples.verify()
             probe.result.verify()
 
-    async def _create_checks(self, rule: Rule) -> dict[str, _DirectionalCheck]:
+    async def _create_checks(self, rule: Rule) -> dict[str, DirectionalCheck]:
         """Return the check of rule's skill. It is absent if rule names none or its probe has failed."""
         if not (isinstance(rule, SkillRule) and (probe := await self._receive_probe(rule.skill))):
             return {}
         if rule.skill not in self._probes:
             self._probes[rule.skill] = probe
             self._baselines[rule.skill] = create_skill_baseline(self._model, self._parent, probe)
-        return {rule.skill: _DirectionalCheck(self._baselines[rule.skill])}
+        return {rule.skill: DirectionalCheck(self._baselines[rule.skill])}
