@@ -21,6 +21,8 @@ from guildhall.formats.wire.agent_messages import (
     Ping,
     Pong,
     Route,
+    ShareReply,
+    VetoReply,
     VisitFailed,
     VisitRequest,
 )
@@ -172,7 +174,8 @@ class AgentService:
             self._intercept_reply(request, reply, functools.partial(self._send_with_consent, connection))
         else:
             self._send_with_consent(connection, reply)
-        if (checker := self._runner.probe_checker) and checker.has_drawn_probes:
+        checker = self._runner.probe_checker if isinstance(reply, ShareReply | VetoReply) else None
+        if checker and checker.has_drawn_probes:
             self._tasks.create_task(self._computations.run_computation(None, checker.check_drawn_probes))
 
     def _send_with_consent(self, connection: Connection, message: Message) -> None:
