@@ -162,13 +162,14 @@ def test_stopped_node_on_a_slow_link_is_hedged_before_its_reply_is_due():
     worker = WorkerHarness()
     fields = {"visit_seconds": (0.42, 0.05), "round_trip_seconds": (0.4, 0.001), "local_flags": bytes([1, 1])}
     session = worker.run_step(**fields)["archive"].attempt.session
-    session.ping_seconds = 0.06
-    worker.advance_time(0.01)
+    session.least_ping_seconds = 0.06
+    for seconds in [0.03] * 99 + [2]:
+        worker.sessions.pong_delays.record_delay(seconds)
     worker.silent_links = {session.link}
     worker.start_step(**fields)
-    worker.advance_time(0.11)
+    worker.advance_time(0.1)
     assert not worker.shard.is_complete
-    worker.advance_time(0.03)
+    worker.advance_time(0.02)
     assert worker.finish_step()["archive"].attempt.session is not session
 
 

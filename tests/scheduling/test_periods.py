@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from guildhall.accounting.schedule import compute_step_quotas, find_illegal_period_changes
-from guildhall.scheduling.durations import DurationEstimate, Visits
+from guildhall.scheduling.durations import HIDDEN_SHARE, DurationEstimate, Visits
 from guildhall.scheduling.periods import WAIT_BUDGET, choose_periods
 
 STEP_SECONDS = 0.1
@@ -19,19 +19,19 @@ def choose_final_periods(distant_seconds, step_seconds=STEP_SECONDS, max_period=
     return choose_periods(0, QUOTAS, ONES, create_round_trips(distant_seconds), step_seconds, max_period)
 
 
-@pytest.mark.parametrize("seconds", [0.07, 0.3, 0.55, 0.9, 1.0])
+@pytest.mark.parametrize("seconds", [0.07, 0.15, 0.3, 0.55, 0.8])
 def test_period_is_the_shortest_that_bounds_the_wait(seconds):
     periods = choose_final_periods([seconds])
 
-    share = (seconds - STEP_SECONDS / 3) / (periods[0] * STEP_SECONDS)
+    share = (seconds - HIDDEN_SHARE * STEP_SECONDS) / (periods[0] * STEP_SECONDS)
     assert WAIT_BUDGET / 2 < share <= WAIT_BUDGET
     assert set(periods[1:]) == {1}
 
 
 def test_members_at_many_distances_share_one_budget():
-    seconds = np.array([0.07, 0.1, 0.15, 0.25, 0.45])
+    seconds = np.array([0.06, 0.08, 0.12, 0.18, 0.25])
     periods = choose_final_periods(seconds)[:5]
-    waits = [np.max((seconds - STEP_SECONDS / 3) * (step % periods == 0)) for step in range(128)]
+    waits = [np.max((seconds - HIDDEN_SHARE * STEP_SECONDS) * (step % periods == 0)) for step in range(128)]
     assert WAIT_BUDGET / 2 < np.mean(waits) / STEP_SECONDS <= WAIT_BUDGET
 
 
@@ -141,3 +141,14 @@ def test_round_trip_that_is_long_in_two_of_three_visits_is_an_overrun():
 def test_delayed_replies_do_not_become_the_expected_duration():
     estimate = record_steps([(0.04, 0.001)] + [(2.04, 2.0)] * 5)
     assert estimate.estimate_visit_seconds(ONES[:4])[0] < 0.2
+
+
+@pytest.mark.parametrize(("veto_seconds", "expected_seconds"), [(0.06, 0.18), (0.002, 0.002)])
+def test_distance_of_a_protected_member_is_that_of_its_visits_with_an_upload(veto_seconds, expected_seconds):
+    estimate = DurationEstimate()
+    estimate.add_members(1)
+    for has_update in [False, False, True] * 3 + [False]:
+        seconds = np.array([0.18 if has_update else veto_seconds])
+        visits = Visits(0 * ONES[:1], 0 * ONES[:1], ONES[:1], QUOTAS[:1], seconds + 0.02, seconds)
+        estimate.record_step(visits._replace(has_update=np.array([has_update])), 0.3)
+    assert estimate.round_trip_seconds[0] == expected_seconds

@@ -163,6 +163,7 @@ class PendingStep:
             round_trip_seconds=round_trips[rows],
             round_trip_counts=np.where(np.frombuffer(self._plan.local_flags, bool)[member_indexes], 1, 2),
             node_indexes=entries["node_index"][rows].astype(np.int64),
+            has_update=(entries["is_protected"][rows] == 0) | (entries["status"][rows] == Status.APPLIED),
         )
 
     def _count_processed_samples(self, entries: Entries) -> Integers:

@@ -10,11 +10,11 @@ A request also ends with its timeout, or once its node has been silent for min_d
 """
 
 import math
+from collections import deque
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from guildhall.formats.wire.step_messages import StartStep
-from guildhall.scheduling.durations import MAX_ROUND_TRIP_SECONDS
 
 # A step closes at once without at most one of this many visits, including those of COUNTED_STEP_COUNT earlier
 # steps. With more, it waits CAUTION_FACTOR grace periods for each. A smaller step never closes early.
@@ -32,6 +32,15 @@ TAIL_DIVISOR = 8
 LOCAL_HEDGE_FACTOR = 1.25
 SPLIT_HEDGE_FACTOR = 1.0
 HEDGE_MARGIN_SECONDS = 0.005
+# A ping precedes the request if the round trip is this fraction of the visit, or if the node is protected.
+MIN_LINK_FRACTION = 0.2
+# Its answer may take this many of the node's shortest pings, and this quantile of the recent delays of such
+# answers. A needless hedge costs one visit, and a late one delays all of them.
+PONG_HEDGE_FACTOR = 1.25
+PONG_DELAY_QUANTILE = 0.97
+PONG_HISTORY_LENGTH = 128
+# A node that has answered it is probably queued, and a hedge would lengthen the queue.
+RESPONSIVE_HEDGE_FACTOR = 2.0
 # A request fails once it exceeds the expected visit by min_deadline_seconds, and by this many typical visits
 # of its size.
 TIMEOUT_FACTOR = 3.0
@@ -62,13 +71,25 @@ class Timers(NamedTuple):
 
     @property
     def is_link_bound(self) -> bool:
-        """A ping ahead of such a request shows that the node has stopped, long before the reply is due."""
-        return self.expected_seconds / 2 < self.round_trip_seconds < MAX_ROUND_TRIP_SECONDS
+        return MIN_LINK_FRACTION * self.expected_seconds < self.round_trip_seconds < math.inf
 
-    def compute_pong_hedge_seconds(self, ping_seconds: float) -> float:
-        """Return hedge_seconds for such a ping. ping_seconds is how long the node's previous one took."""
-        seconds = self.expected_seconds - self.round_trip_seconds + LOCAL_HEDGE_FACTOR * ping_seconds
-        return LOCAL_HEDGE_FACTOR * seconds + HEDGE_MARGIN_SECONDS
+
+class PongDelays:
+    """By how much the pings ahead of a worker's requests exceed their nodes' shortest pings."""
+
+    def __init__(self) -> None:
+        self._history: deque[float] = deque(maxlen=PONG_HISTORY_LENGTH)
+        self._max_seconds = math.inf
+
+    def record_delay(self, seconds: float) -> None:
+        self._history.append(seconds)
+
+    def start_step(self) -> None:
+        if len(self._history) * (1 - PONG_DELAY_QUANTILE) >= 1:
+            self._max_seconds = sorted(self._history)[int(PONG_DELAY_QUANTILE * len(self._history))]
+
+    def compute_hedge_seconds(self, least_ping_seconds: float) -> float:
+        return PONG_HEDGE_FACTOR * least_ping_seconds + self._max_seconds + HEDGE_MARGIN_SECONDS
 
 
 @dataclass

@@ -21,6 +21,9 @@ RECENT_COUNT = 5
 ROUND_TRIP_COUNT = 8
 # Fewer visits, such as the first ones on a new connection, say too little about a member's distance.
 MIN_VISIT_COUNT = 3
+# A round trip with an upload counts only from this round trip without one on. Between nearby hosts, a large
+# reply waits for the worker and not for the link.
+MIN_LINK_SECONDS = 0.01
 # A member's nodes are slow if its latest visit overran, and MIN_VISIT_COUNT of this many did.
 HISTORY_LENGTH = 32
 # The same for spikes of the round trip. A route that becomes longer causes MIN_VISIT_COUNT - 1 of them.
@@ -31,7 +34,7 @@ QUEUEING_QUANTILE = 0.9
 ALLOWANCE_FACTOR = 3.0
 ALLOWANCE_MARGIN_SECONDS = 0.15
 # A step waits for the part of a round trip that exceeds this fraction of its own work.
-HIDDEN_SHARE = 1 / 3
+HIDDEN_SHARE = 1 / 4
 # These bound the expected duration, and with it the time for which one member can make a step wait.
 MAX_ROUND_TRIP_SECONDS = 2.0
 MAX_ALLOWANCE_COUNT = 3.0
@@ -57,6 +60,8 @@ class Visits(NamedTuple):
     round_trip_counts: Integers | int = 1
     # Of the nodes that completed the visits. None means that each member has one node.
     node_indexes: Integers | None = None
+    # False for a visit that a protected node has vetoed, whose reply is therefore small.
+    has_update: NDArray[np.bool_] | bool = True
 
 
 class NodeRoundTrips:
@@ -93,6 +98,9 @@ class DurationEstimate:
         self._measured_seconds = MAX_PRESUMED_VISIT_SECONDS
         self._queued_work_seconds = 0.0
         self._round_trip_history = np.zeros((0, ROUND_TRIP_COUNT))
+        # The round trips of the visits that have an update, and whether any visit had none.
+        self._has_vetoed = np.zeros(0, bool)
+        self._upload_history = np.zeros((0, MIN_VISIT_COUNT))
         self._node_round_trips = NodeRoundTrips()
         # For each visit in _round_trip_history: the index of its node, and the least round trip of that node.
         self._node_history = np.zeros((0, ROUND_TRIP_COUNT))
@@ -146,6 +154,9 @@ class DurationEstimate:
         if not len(indexes):
             return
         is_measured = visits.round_trip_seconds > 0
+        self._has_vetoed[indexes] |= np.logical_not(visits.has_update)
+        has_upload = is_measured & visits.has_update
+        _append_column(self._upload_history, indexes[has_upload], visits.round_trip_seconds[has_upload])
         if is_measured.any():
             node_indexes = indexes if visits.node_indexes is None else visits.node_indexes
             self._record_round_trips(
@@ -212,6 +223,10 @@ class DurationEstimate:
         is_same_node = nodes == nodes[:, -1:]
         self._distance_history[indexes] = rows = np.where(is_same_node, rows[:, -1:], rows)
         seconds = np.maximum(_find_minima(history), rows.max(axis=1) * ~is_same_node.all(axis=1))
+        # A step waits for those of a member's visits that its node does not veto.
+        uploads = self._upload_history[indexes]
+        has_vetoes = (uploads[:, -2] > 0) & (seconds >= MIN_LINK_SECONDS) & self._has_vetoed[indexes]
+        seconds = np.maximum(seconds, _find_minima(uploads) * has_vetoes)
         self.round_trip_seconds[indexes] = seconds.clip(max=MAX_ROUND_TRIP_SECONDS)
         self.is_distance_known[indexes] = history[:, -MIN_VISIT_COUNT] > 0
 

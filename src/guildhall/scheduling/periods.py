@@ -10,7 +10,7 @@ from guildhall.accounting.manifest import MAX_PERIOD
 from guildhall.scheduling.durations import HIDDEN_SHARE, Floats, Integers
 
 # Waiting for all distant members together may lengthen the average step by this fraction.
-WAIT_BUDGET = 1 / 7
+WAIT_BUDGET = 1 / 16
 # A member with a shorter round trip is in every step, however short the steps are.
 MIN_DISTANT_SECONDS = 0.06
 # In every step, the members of period 1 supply at least this fraction of their quota beyond one sample.

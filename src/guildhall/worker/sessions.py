@@ -7,16 +7,18 @@ from dataclasses import dataclass
 from guildhall.accounting.control import ControlState, Node
 from guildhall.accounting.events import NodeDataChanged
 from guildhall.config import Disclosure
-from guildhall.formats.wire.agent_messages import Hello, Ping
+from guildhall.formats.wire.agent_messages import Hello, Ping, VisitIdentity
 from guildhall.formats.wire.model_messages import ModelDigest
 from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.ledger.control.lost_certificates import is_lost_certificate
+from guildhall.scheduling.deadlines import PongDelays
 from guildhall.scheduling.durations import MAX_ROUND_TRIP_SECONDS
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Link, Reject, Send
 
 PING_INTERVAL_SECONDS = 1.0
 MAX_BACKOFF_EXPONENT = 6
+LEAST_PING_GROWTH = 1.25
 # A failed node with slow pings is taken for a distant one after it has been failed for this many of them,
 # or one per member if that is fewer. Waiting for a node that is only delayed for a while costs all members.
 MAX_PROBATION_PING_COUNT = 64
@@ -29,6 +31,12 @@ class AgentSession:
     hello: Hello
     # How long its latest answer to a ping took. Infinite from check_responsiveness until the next answer.
     ping_seconds: float = 0.0
+    # The least recent one. It follows a longer route by LEAST_PING_GROWTH per ping.
+    least_ping_seconds: float = math.inf
+    # Of the ping ahead of its next or current request, and whether that is unanswered.
+    early_ping_identity: VisitIdentity | None = None
+    early_ping_time: float = -math.inf
+    awaits_early_pong: bool = False
     next_ping_time: float = 0.0
     pong_time: float = -math.inf
     # How long its latest FirstReply waited in the socket for this process.
@@ -40,8 +48,6 @@ class AgentSession:
     # Whether it answered again within PING_INTERVAL_SECONDS of that, so that it may never have stopped.
     was_failure_brief: bool = False
     consecutive_timeout_count: int = 0
-    # Of a ping that Visit.prepare_node has sent for the node's next attempt.
-    early_ping_time: float | None = None
     # What a protected node keeps from this session's messages, unless another worker has visited it since.
     model_digests: tuple[ModelDigest, ...] = ()
     probe_digests: frozenset[str] = frozenset()
@@ -58,6 +64,10 @@ class AgentSession:
     def send_ping(self, now: float) -> Send:
         self.next_ping_time = now + PING_INTERVAL_SECONDS
         return Send(self.link, Ping(now, self.has_failed))
+
+    def send_early_ping(self, identity: VisitIdentity, now: float) -> Send:
+        self.early_ping_identity, self.early_ping_time, self.awaits_early_pong = identity, now, True
+        return self.send_ping(now)
 
     def send_due_ping(self, now: float) -> list[Send]:
         return [self.send_ping(now)] if now >= self.next_ping_time else []
@@ -88,6 +98,7 @@ class SessionRegistry:
         # Also has the recovered ones that are not reported as ready yet.
         self._failed_sessions: dict[Link, AgentSession] = {}
         self.member_count = 1
+        self.pong_delays = PongDelays()
         # By member_id, node_id and serial. Only certificates of the agent authority get this far.
         self._refused_certificates: set[tuple[str, str, str]] = set()
         # Set when build_status may give a new result.
@@ -137,6 +148,10 @@ class SessionRegistry:
     def record_pong(self, session: AgentSession, send_time: float, now: float) -> None:
         session.ping_seconds = seconds = max(0.0, now - send_time)
         session.pong_time = now
+        session.least_ping_seconds = min(seconds, LEAST_PING_GROWTH * session.least_ping_seconds or seconds)
+        if send_time == session.early_ping_time:
+            session.awaits_early_pong = False
+            self.pong_delays.record_delay(seconds - session.least_ping_seconds)
         session.distance_seconds = min(session.distance_seconds, seconds)
         if session.missed_timeout_seconds is None:
             return

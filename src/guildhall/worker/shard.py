@@ -101,6 +101,7 @@ class Shard:
         self._undecided_count = len(self._decisions)
         self._progress, self._reported_count = StepProgress(), None
         self._min_timer_seconds = math.inf
+        self._sessions.pong_delays.start_step()
         self._sessions.member_count = len(plan.control.members)
         members = []
         for member_id, decision in self._decisions.items():
