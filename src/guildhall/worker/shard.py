@@ -145,6 +145,11 @@ class Shard:
         visit = self._create_visit(replace(request, identity=identity))
         return visit.prepare_node(now, starts_soon=step == self._plan.step)
 
+    def restart_deadline(self, now: float) -> None:
+        """Call this when a probe arrives, because the visits that awaited it start only now."""
+        self._progress.start_time = now
+        self._progress.tail_time = self._progress.grace_seconds = math.inf
+
     def finish_step(self) -> list[Decision]:
         """Return the decisions in member index order."""
         decisions = list(self._decisions.values())

@@ -1,6 +1,7 @@
 """Sends protected nodes the parent model and the requests of one step."""
 
-from collections.abc import Awaitable, Callable, Iterable
+import asyncio
+from collections.abc import Callable, Iterable, Sequence, Set
 from typing import cast
 
 from msgspec.structs import replace
@@ -27,7 +28,7 @@ from guildhall.worker.sessions import AgentSession
 # probe's forward pass has more multiplications per parameter than this: the added byte is then faster.
 MAX_FALLBACK_MULTIPLICATIONS = 4096
 
-ReceiveProbe = Callable[[str], Awaitable[SharedProbe | None]]
+ReceiveProbe = Callable[[str], asyncio.Future[SharedProbe | None]]
 
 
 class ShareRequests:
@@ -41,24 +42,43 @@ class ShareRequests:
         self._backend = get_backend(scoring.model).description
         self._sample_multiplication_count = scoring.sample_multiplication_count
         self._receive_probe = receive_probe
-        # By skill, without those whose evaluation failed.
-        self._probes: dict[str, SharedProbe] = {}
+        # By member index.
+        self._skills: dict[int, Set[str]] = {}
+        # By skill. A result is None if the evaluation failed.
+        self._probes: dict[str, asyncio.Future[SharedProbe | None]] = {}
         self._encoded_probes: dict[str, EvaluatedProbe] = {}
 
     def send_model(self, session: AgentSession) -> None:
         for frame in self._models.take_frames(session):
             cast(Connection, session.link).send_frame(frame)
 
-    async def load_probes(self, members: Iterable[Member]) -> None:
-        """This precedes all visits, so that no visit's duration includes the wait."""
-        for skill in sorted(get_skill_names(rule for member in members for rule in member.profile.rules)):
-            if probe := await self._receive_probe(skill):
-                self._probes[skill] = probe
+    def request_probes(self, members: Iterable[Member]) -> Iterable[asyncio.Future[SharedProbe | None]]:
+        """Call this before the methods below."""
+        self._skills = {member.index: get_skill_names(member.profile.rules) for member in members}
+        self._probes = {
+            skill: self._receive_probe(skill) for skill in sorted(set().union(*self._skills.values()))
+        }
+        return self._probes.values()
+
+    @property
+    def awaits_probes(self) -> bool:
+        return not all(probe.done() for probe in self._probes.values())
+
+    def has_probes(self, member: Member) -> bool:
+        return all(self._probes[skill].done() for skill in self._skills[member.index])
+
+    async def wait_for_probes(self, members: Sequence[Member]) -> None:
+        """Return once one of members has all its probes."""
+        while not any(map(self.has_probes, members)):
+            pending_probes = [probe for probe in self._probes.values() if not probe.done()]
+            await asyncio.wait(pending_probes, return_when=asyncio.FIRST_COMPLETED)
 
     def send_request(self, attempt: ShareAttempt, skill_totals: MemberTotals) -> None:
         request, session = attempt.request, attempt.session
         index, message, policy = request.member.index, self._plan.message, self._plan.control.policy
-        digests = {skill: digest for skill, digest in request.profile.probes.items() if skill in self._probes}
+        digests = {
+            skill: digest for skill, digest in request.profile.probes.items() if self._probes[skill].result()
+        }
         probes = {skill: self._get_encoded_probe(skill) for skill in digests}
         for skill, digest in digests.items():
             if digest in session.probe_digests:
@@ -86,7 +106,7 @@ class ShareRequests:
     def _get_encoded_probe(self, skill: str) -> EvaluatedProbe:
         """Raises ExpiredHandleError, because a reused slot could contain another member's update."""
         if skill not in self._encoded_probes:
-            samples, result = self._probes[skill].samples, self._probes[skill].result
+            samples, result = cast(SharedProbe, self._probes[skill].result())
             multiplication_count = len(samples.value) * self._sample_multiplication_count
             is_precise = multiplication_count > MAX_FALLBACK_MULTIPLICATIONS * len(result.value.gradient)
             probe = encode_probe(samples.value, result.value, self._plan.step, is_precise=is_precise)
