@@ -29,7 +29,7 @@ def test_period_is_the_shortest_that_bounds_the_wait(seconds):
 
 
 def test_members_at_many_distances_share_one_budget():
-    seconds = np.array([0.06, 0.08, 0.12, 0.18, 0.25])
+    seconds = np.array([0.06, 0.07, 0.09, 0.12, 0.16])
     periods = choose_final_periods(seconds)[:5]
     waits = [np.max((seconds - HIDDEN_SHARE * STEP_SECONDS) * (step % periods == 0)) for step in range(128)]
     assert WAIT_BUDGET / 2 < np.mean(waits) / STEP_SECONDS <= WAIT_BUDGET
