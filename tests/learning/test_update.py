@@ -115,6 +115,14 @@ def test_floor_far_above_the_batch_keeps_the_second_moment_positive():
     assert checkpoint.second_moment == pytest.approx((1 - 0.05 * 0.81) * CHECKPOINT.second_moment, rel=1e-3)
 
 
+@pytest.mark.parametrize("has_noise", [0, 1])
+def test_catch_up_beyond_the_batch_keeps_the_second_moment_nonnegative(has_noise):
+    entries, policy = create_entries(1), TrainingPolicy(second_moment_rate=0.9)
+    entries["status"], entries["sample_count"], entries["has_noise"] = Status.APPLIED, 80, has_noise
+    checkpoint = advance_checkpoint(CHECKPOINT, policy, WEIGHTS, WEIGHTS, entries, 0.003, 64)
+    assert np.isfinite(compute_scale(policy, checkpoint.second_moment)).all()
+
+
 def test_step_without_applied_updates_leaves_the_second_moment_unchanged():
     assert np.array_equal(advance_second_moment(WEIGHTS, [Status.VETOED]), CHECKPOINT.second_moment)
 

@@ -133,7 +133,7 @@ class OptimizerStep:
     ) -> Vector64:
         """Return the next second moment. See compute_moment_factors."""
         rate, gradient = rate_factor * self._policy.second_moment_rate, total_update / self._step_sizes
-        return np.asarray((1 - rate * applied_fraction) * self._second_moment + rate * gradient**2)
+        return np.asarray(max(0, 1 - rate * applied_fraction) * self._second_moment + rate * gradient**2)
 
     def _expand_noise(self, record: StepRecord, seed: bytes, index: int) -> Vector64:
         key = StepKey(record.epoch, record.step)
