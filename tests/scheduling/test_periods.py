@@ -152,3 +152,13 @@ def test_distance_of_a_protected_member_is_that_of_its_visits_with_an_upload(vet
         visits = Visits(0 * ONES[:1], 0 * ONES[:1], ONES[:1], QUOTAS[:1], seconds + 0.02, seconds)
         estimate.record_step(visits._replace(has_update=np.array([has_update])), 0.3)
     assert estimate.round_trip_seconds[0] == expected_seconds
+
+
+def test_quarter_on_slow_links_leaves_every_second_step_when_the_batch_is_full():
+    generator = np.random.default_rng(0)
+    is_cable = np.arange(MEMBER_COUNT) < 100
+    seconds = np.where(is_cable, 0.13, 0.03) + np.where(is_cable, 0.06, 0.02) * generator.lognormal(
+        0, 0.5, 400
+    )
+    periods = choose_periods(0, QUOTAS, ONES, seconds, 0.3, 32)
+    assert periods[is_cable].min() == 2 and np.count_nonzero(periods[~is_cable] > 1) < 20

@@ -2,6 +2,10 @@
 
 Periods are powers of two, and a member is due in the multiples of its period, so distant members share their
 waits. accounting.schedule says what follows from a period. Arrays have one element per enrolled member.
+
+Let w[j] be the longest wait of a member whose period is at most 2**j. One step in 2**(j + 1) waits for w[j],
+and the members beyond it add 2**j times their quota to the fullest step. So for a given price of a sample in
+seconds, each w[j] can be optimized by itself, and a bisection finds the price.
 """
 
 import numpy as np
@@ -15,8 +19,11 @@ WAIT_BUDGET = 1 / 16
 MIN_DISTANT_SECONDS = 0.06
 # In every step, the members of period 1 supply at least this fraction of their quota beyond one sample.
 MIN_NEARBY_SHARE = 0.25
-# The factor between two consecutive candidates for the wait per step that one member may cause.
-WAIT_GROWTH = 1.25
+# If the bounds on the periods cause a wait beyond the budget, this multiple of that wait is enough.
+FORCED_WAIT_FACTOR = 1.25
+# The base 2 logarithms of the lowest and the highest price.
+LOG_PRICE_RANGE = (-48.0, 8.0)
+BISECTION_COUNT = 12
 
 
 def choose_periods(
@@ -32,36 +39,46 @@ def choose_periods(
     A member whose round trip is NaN keeps its period if that still fits. A period changes only at a multiple
     of both values, so each step's quota is supplied exactly once.
     """
-    is_unknown, budget = np.isnan(round_trip_seconds), WAIT_BUDGET * step_seconds
-    limits = np.where(is_unknown, np.minimum(max_periods, previous_periods), max_periods)
-    limits = np.left_shift(1, np.log2(limits).astype(np.int64))
-    is_distant = round_trip_seconds >= MIN_DISTANT_SECONDS
-    waits = np.where(is_distant, round_trip_seconds - HIDDEN_SHARE * step_seconds, 0.0) * (quotas > 0)
-    allowance = budget
-    while _compute_mean_wait(waits, _compute_periods(waits, allowance)) > budget:
-        allowance /= WAIT_GROWTH
-    waits = np.where(is_unknown, budget * (previous_periods - 0.5) * (quotas > 0), waits)
-    # This tests the periods that the members will reach, so that none grows in vain.
-    while not _fits_into_batch(quotas, targets := _compute_periods(waits, allowance).clip(max=limits)):
-        allowance *= WAIT_GROWTH
-    # Every step waits this long anyway, so a member that is hardly slower gains the others nothing.
-    targets[waits < WAIT_GROWTH * waits.max(initial=0.0, where=(targets == 1) & ~is_unknown)] = 1
+    limits = np.left_shift(1, np.log2(max_periods * np.ones_like(quotas)).astype(np.int64))
+    targets = np.where(np.isnan(round_trip_seconds) & (quotas > 0), np.minimum(limits, previous_periods), 1)
+    while not _fits_into_batch(quotas, targets):
+        targets = (targets // 2).clip(1)
+    waits = round_trip_seconds - HIDDEN_SHARE * step_seconds
+    rows = np.flatnonzero((round_trip_seconds >= MIN_DISTANT_SECONDS) & (waits > 0) & (quotas > 0))
+    if len(rows):
+        rows = rows[np.argsort(-waits[rows])]
+        targets = _extend_periods(
+            targets, quotas, rows, waits[rows], limits[rows], WAIT_BUDGET * step_seconds
+        )
     # step & -step is the largest power of two that divides step.
     periods = targets.clip(max=step & -step or MAX_PERIOD)
     return np.asarray(np.where(step % previous_periods == 0, periods, previous_periods), np.int64)
 
 
-def _compute_periods(wait_seconds: Floats, allowance_seconds: float) -> Integers:
-    """Return the smallest powers of two N such that one wait in N steps is at most allowance_seconds each."""
-    return np.left_shift(
-        1, np.ceil(np.log2(np.maximum(wait_seconds / allowance_seconds, 1))).astype(np.int64)
-    )
-
-
-def _compute_mean_wait(wait_seconds: Floats, periods: Integers) -> float:
-    """A step waits for its slowest due member. A longer wait must have no shorter period."""
-    order = np.argsort(wait_seconds)
-    return float((np.diff(wait_seconds[order].clip(0), prepend=0) / periods[order]).sum())
+def _extend_periods(
+    periods: Integers, quotas: Integers, rows: Integers, waits: Floats, limits: Integers, budget: float
+) -> Integers:
+    """Return periods with those of the distant members in rows, whose waits are in descending order."""
+    lengths = 1 << np.arange(int(limits.max()).bit_length())[:, np.newaxis]
+    # Element [j, k] concerns the choice that the first k members have a period above 2**j.
+    is_allowed = np.pad(np.minimum.accumulate(limits) > lengths, ((0, 0), (1, 0)), constant_values=True)
+    frequencies = 1 / np.minimum(2 * lengths, lengths[-1])
+    mean_waits = np.where(is_allowed, frequencies * np.append(waits, 0), np.inf)
+    added_counts = lengths * np.append(0, np.cumsum(quotas[rows]))
+    budget = max(budget, FORCED_WAIT_FACTOR * mean_waits.min(axis=1).sum())
+    (low, high), has_met_budget = LOG_PRICE_RANGE, False
+    for _ in range(BISECTION_COUNT):
+        middle = (low + high) / 2
+        counts = (mean_waits + 2**middle * added_counts).argmin(axis=1)[:, np.newaxis]
+        candidate = np.copy(periods)
+        candidate[rows] = 1 << (np.arange(len(rows)) < counts).sum(axis=0)
+        if not _fits_into_batch(quotas, candidate):
+            low = middle
+        elif np.take_along_axis(mean_waits, counts, axis=1).sum() <= budget:
+            periods, low, has_met_budget = candidate, middle, True
+        else:
+            periods, high = periods if has_met_budget else candidate, middle
+    return periods
 
 
 def _fits_into_batch(quotas: Integers, periods: Integers) -> bool:
