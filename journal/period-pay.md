@@ -108,6 +108,37 @@ Three runs of `128-small-members.toml` had 12 members at period 4 and four at pe
 
 Each figure is within 2.4 standard errors of 100, and the misses lie on both sides.
 
+## Under the smoothed rule
+
+Settlements now compare scores within a step, and tolerate a third of the median rate. We expected that to remove the need for both bounds. Runs had 400 identical members of the default model,
+with 20 at period 2, six at 4, two at 16, and one each at 32, 64 and 128. Cells are settlement weights in steps 0 to 256, for three seeds.
+
+| Bound on early periods | 2 and 4 | 16 | 32 | 64 | 128 | Steps to the loss target |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 100 | 90, 100, 90 | 100, 100, **66** | **81**, 100, **68** | 100, 100, **71** | 45, 53, 58 |
+| Above 4, half of the steps so far (kept) | 100 | 100 | 100 | 100 | 100 | 48, 48, 58 |
+| No periods | | | | | | 50, 52, 58 |
+
+Large visits in steps 8 and 16 caused the loss. In steps 128 to 256 alone, the kept bound gave 99 to 108%, and 115% for one member at period 64. A visit with a third of the batch is paid in full, so that is the default `max_period_share` now.
+Net scores were only 49 to 109%, so the `monthly` rule keeps both bounds of a sixteenth.
+
+One member at 0.9 s still makes about 20 steps wait in a new cooperative's first 256: ten until its distance is known, and two for each doubling. In the first 30 s it left 74% of the reference rate, in one run.
+
+## One budget
+
+An offline model had the links of `protected-internet.toml`, 16-bit shares, a model sent ahead, and 150 ms of fixed work per step. Cells are means of eight seeds.
+
+| Rule | Step, ms | Members at period 1, 2 and more |
+| --- | --- | --- |
+| No periods | 483 | 400 |
+| Each member's wait per step is at most one allowance, which grows until the periods fit the batch | 366 | 306, 66, 28 |
+| Each level's longest wait minimizes the mean step for a price per sample (kept) | 343 | 271, 114, 15 |
+
+An exhaustive search of three thresholds was 1 to 5 ms better than the last row. The budget is a sixteenth of a step, because a seventh gave almost no periods to steps of 450 ms.
+
+On a cluster, the first rule at first gave almost nobody a period. A protected node that vetoes its update uploads nothing, so the least of eight round trips was the bare latency of every member with a rule:
+61 ms instead of 184 for one of them. Such a member's distance is now the least of its last three uploads.
+
 ## Still open
 
 - The bound of 90 to 110% is shown only for windows that start at step 0. After convergence, identical nearby members differ by more than that.

@@ -1,44 +1,59 @@
 # Closing steps early
 
-**This design is not in the product.** Commits 07ddbbf and e78ba52 have it, and it was reverted: without the catch-up of missed samples it costs a briefly silent member pay,
-and it was not measured with links, protected members or MiniLM.
-
 ## Problem
 
 With one node per member, no sibling answers for a straggler. In `workloads/single-node.toml` about one node stops per second, and each
 made a step wait for a timeout of more than a second. The rate was under 1 step/s, against 6.0 to 7.0 without stragglers.
+With MiniLM the opposite happened: healthy nodes that waited for a core answered no ping for a second, and were skipped.
 
 ## Design
 
-A request ends early when three quarters of its worker's visits have finished, it has had its expected time, and for half of that time neither
-has any reply arrived nor has the node answered a ping. The scale is the leader's estimate for that member, with its round trip, and no constant in seconds.
-A node that missed its last request gets the whole timeout, so that a longer route is still measured.
+`scheduling/deadlines.py` states the rule, and [catching up](catch-up.md) makes a wrong guess free for the member.
 
-Missed samples are not supplied later, so an early deadline costs a member that is briefly cut off. The leader therefore turns it on only while four
-members have each missed four consecutive steps within the last 256. One member cannot cause that, and brief delays cannot sustain it.
+| Question | Options | Choice |
+| --- | --- | --- |
+| Who decides? | Each worker; the leader | The leader. Waiting is free while any other worker is busy, and only the leader can bound the skips of a step to 1% of its visits. It costs one small message per worker and step. |
+| What shows that a node has stopped? | Its lateness; an unanswered ping; the others' progress | All three together. Only the last eighth of the visits is pinged. |
+| How long is the grace period? | A fixed fraction of the step; one that shrinks with the number of members | 150 visits' share of the time. Failures per step grow with the members, so the loss stays the same fraction. |
+| Small cooperatives? | The same rule; the timeouts | The timeouts, up to 110 visits. One wrong skip is then more than 1% of a step, and failures are rare. `min_deadline_seconds` therefore still decides there. |
+| A node whose route has grown? | Admit it at once; after a probation | After 64 times its ping, or one per member. It looks like a node that is delayed for 20 s, of which a large cooperative always has a dozen. |
+| A new leader? | Copy the estimates to it; let the workers keep them | The workers keep the last plan. That replaced the special hedge of a takeover. |
 
-## Measurements
+The other worker of a late member's route suspends its nodes too, until they answer. Otherwise the leader moved the member, and the step waited a second time.
 
-`guildhall bench --workload workloads/single-node.toml --duration-seconds 30` on 32 cores (AMD EPYC), alternating with the parent commit, each run with a new seed. All runs were valid.
-Other tenants of the host delayed the processors by 1 to 23 s in total per run, and by 60 s in the first pair of runs of the variant without the ping.
+## One slow step caused the next
 
-| Variant | Steps/s | Parent commit | Applied updates per step | Longest gap, s |
-| --- | --- | --- | --- | --- |
-| Without the ping | 3.1, 2.5, 5.3 | 0.8, 0.9, 1.1 | 208 to 218 | 1.5 to 2.3 |
-| **With the ping** | 2.1, 4.4, 3.1 | 0.7, 0.7, 1.4 | 202 to 221 | 1.2 to 3.8 |
-| No stragglers, code without the ping | 6.0, 7.0, 6.9 | | 236 to 242 | 0.3 |
+The first version passed its tests, and did not help: a cluster stayed at one step per straggler's delay. While a step waits for one delayed node, newly delayed ones complete too.
+There were four ways in which such a node was then awaited again:
 
-The median is 4.2 times the parent's, and 45% of the rate without stragglers. The goal was 85%. The parent applied 179 to 202 updates per step, with gaps of up to 2.2 s.
+1. The grace period followed the previous steps' duration. It now follows the bulk of the step's own visits.
+2. The delayed visit raised its member's expected time. An overdue visit is no longer measured, and a spike of the round trip is no work.
+3. More than 1% of the visits were then missing, so the step could not close. It now closes after two grace periods for each.
+4. A node that failed in the first step, whose timeout is 10 s, returned after any ping below 10 s.
 
-## What failed
+| Version | `single-node.toml` | `2000-members.toml` | 240 members of a narrow model on 4 cores |
+| --- | --- | --- | --- |
+| Release 0.4.0 | 0.8 | 0.35 | |
+| Deadline from the previous steps | 4.9 (7.9 without stragglers) | 0.40 | 0.43 |
+| With 1 and 3 | | | 2.45 |
+| With 1 to 3, except spikes | 6.6 | 0.75 | 2.82 |
+| With all four | | 1.93 | |
 
-The first variant had no ping. In the simulator, where a computation takes anything from 0 to 50 ms, it skipped healthy members in each of three runs with paused nodes.
-Forced on in every step, with a bulk of 30%, it skipped a healthy member in 13 of 150 fault seeds. With the ping, the three runs skipped none, and 1 of those 150 seeds still did.
+Cells are steps per second of one run each, with other speed work between the rows of the first two columns, which had 32 cores. In the last run, the first eight steps took 1.3 to 5 s and most later ones 0.43 to 0.56 s, which is the limit of the CPUs.
+The first step has no estimates, so it admits the nodes that are delayed at that moment as distant ones. They slow a new cluster for up to 20 s.
 
-## What remains
+## Hedges on links
 
-Steps still wait for one or two seconds at times. The probable cause, which was not traced: a node that is delayed by about a second answers a ping
-within the timeout, returns, and then gets the whole timeout for both requests of a split visit. Admitting such a node only after it has been slow for many
-times its delay should remove that, and could also give a round trip above a second a period. The deadline also starts late, because four members must first miss four slow steps.
+A hedge after 1.25 expected visits ends the step on slow links: it was the last visit in 40% of the steps of `protected-internet.toml`. A ping now precedes the request, and its absence starts the hedge.
 
-Catching up on missed samples, and periods from the first steps on, both change replayed quotas and were not built. Members on links, protected members and MiniLM were not measured.
+| Limit for that ping, 44 protected members on 4 saturated cores | Needless hedges per step |
+| --- | --- |
+| 1.5 shortest pings and half of the visit's work, with a second ping at the request | 9 |
+| 1.25 shortest pings and the 97th percentile of the worker's recent delays | 2, half of them from the ordinary timer |
+
+We had expected a pong to be much quicker than a visit. On busy cores it is not, and the benchmark's link holds it in the agent's own event loop. The gain of the second row by itself was not measurable on 4 cores.
+
+## An earlier attempt
+
+Commits 07ddbbf and e78ba52 let each worker decide, and only while four members had each missed four consecutive steps. That gave 2.1 to 4.4 steps/s, 45% of the rate without stragglers, and cost briefly silent members pay.
+Without its ping, it skipped a healthy member in 13 of 150 simulator seeds.

@@ -22,6 +22,9 @@ UNKNOWN_STEP_SECONDS = 1.0
 # A longer period is at most half of the model's steps so far. The first few dozen steps hold most of the
 # early credit and clip most updates, which underpays a large visit. See journal/period-pay.md.
 MAX_INITIAL_PERIOD = 4
+# The monthly rule pays raw scores, so a period adds at most the inverse of this to the batch, and spans at
+# most the inverse of this of the model's steps.
+RAW_SCORE_PERIOD_DIVISOR = 16
 
 
 class SizeLimits(NamedTuple):
@@ -54,7 +57,11 @@ def plan_step(
     """backlogs are the samples of missed visits that no step has requested yet. No argument is changed."""
     indexes, base_quotas = allocation.member_indexes, np.fromiter(allocation.quotas.values(), np.int64)
     max_quotas, max_extended_quotas = limits.max_quotas[indexes], limits.max_extended_quotas[indexes]
-    max_periods = limit_periods(control.policy, base_quotas, step - control.first_model_version)
+    model_step_count = step - control.first_model_version
+    max_periods = limit_periods(control.policy, base_quotas, model_step_count)
+    if control.pay_rules and control.pay_rules.settlement_rule == "monthly":
+        counts = np.minimum(base_quotas.sum() // base_quotas.clip(1), model_step_count)
+        max_periods = max_periods.clip(max=(counts // RAW_SCORE_PERIOD_DIVISOR).clip(1))
     max_periods = max_periods.clip(max=(max_extended_quotas // base_quotas.clip(1)).clip(1))
     distances = estimate.estimate_distances(previous_periods)[indexes]
     inputs = base_quotas, previous_periods[indexes], distances, estimate.step_seconds or UNKNOWN_STEP_SECONDS
