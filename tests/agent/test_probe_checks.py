@@ -20,7 +20,7 @@ from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.quantization import quantize_vector
 from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe, merge_probe_results
 from guildhall.models.factory import build_model
-from guildhall.worker.share_requests import encode_probe
+from guildhall.scoring.probe_encoding import encode_probe
 from tests.agent import test_shares
 from tests.support.models import create_small_spec
 

@@ -28,6 +28,7 @@ from guildhall.learning.update import (
 from guildhall.models.factory import BUILT_IN_FACTORIES
 from guildhall.scoring.evaluations import HostEvaluations
 from guildhall.scoring.jobs import SharedBaseline
+from guildhall.scoring.probe_encoding import pack_probe
 from guildhall.scoring.probe_exchange import ProbeExchange
 from guildhall.scoring.probes import HostProbes
 from guildhall.scoring.service import ScoringService
@@ -36,6 +37,7 @@ from guildhall.worker.plan import StepPlan
 # The names of the values within a host.
 MODEL = "model"
 PROBE = "probe"
+PACKED_PROBE = "packed probe"
 BASELINE = "baseline"
 SHARD_SUM = "shard sum"
 # A worker has three cores by default.
@@ -60,6 +62,7 @@ class HostCoordinator:
         self, host: HostGroup, collective: Collective, exchange: ProbeExchange, scoring: ScoringService
     ) -> None:
         self._host = host
+        self._scoring = scoring
         self._model = scoring.model
         self._collective = collective
         self._exchange = exchange
@@ -86,6 +89,9 @@ class HostCoordinator:
             )
             if skill in skills:
                 self._host.broadcast_value(plan.step, f"{PROBE}/{skill}", probe)
+                if plan.message.session_key:
+                    packed_probe = await pack_probe(self._scoring, probe, plan.step) if probe else None
+                    self._host.broadcast_value(plan.step, f"{PACKED_PROBE}/{skill}", packed_probe)
 
         # Other hosts wait for the owned skills, so those start first.
         await asyncio.gather(*map(share_probe, [*owned_skills, *sorted(skills.difference(owned_skills))]))

@@ -9,6 +9,7 @@ from collections.abc import Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from guildhall.accounting.control import ControlState
@@ -20,6 +21,7 @@ from guildhall.dataplane.peers import PeerNetwork
 from guildhall.errors import GuildhallError, IntegrityError, UndefinedLossError
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire import step_messages as messages
+from guildhall.formats.wire.agent_messages import EvaluatedProbe
 from guildhall.learning.contribution import get_fingerprinter
 from guildhall.learning.step_scoring import UpdateScore
 from guildhall.scheduling.deadlines import TimerSettings
@@ -30,7 +32,15 @@ from guildhall.scoring.scores import score_updates, score_valid_updates
 from guildhall.scoring.service import ScoringService
 from guildhall.system.computation_runner import ComputationRunner
 from guildhall.worker.collection import GradientCollector
-from guildhall.worker.coordination import BASELINE, MODEL, PROBE, SHARD_SUM, HostCoordinator, ShardSum
+from guildhall.worker.coordination import (
+    BASELINE,
+    MODEL,
+    PACKED_PROBE,
+    PROBE,
+    SHARD_SUM,
+    HostCoordinator,
+    ShardSum,
+)
 from guildhall.worker.custodian_links import CustodianLinks
 from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.model_frames import ModelFrames
@@ -194,7 +204,12 @@ class EpochTrainer:
             # A coordinator without members would otherwise start the probes only after encoding the model.
             if self.shard.member_ids:
                 components.model_frames.set_model(ModelKey(self._epoch, plan.step), parent)
-            share_requests = ShareRequests(plan, components.model_frames, components.scoring, receive_probe)
+            share_requests = ShareRequests(
+                plan,
+                components.model_frames,
+                components.scoring.model,
+                lambda skill: self._start_task(self._receive_packed_probe(plan.step, skill)),
+            )
         updates = ShardUpdates(plan, parent.value, evaluator.evaluate_rules, components.passes, shares)
         self._collector = GradientCollector(
             self.shard,
@@ -293,6 +308,10 @@ class EpochTrainer:
     async def _receive_probe(self, step: int, skill: str) -> SharedProbe | None:
         probe: Shared[SharedProbe | None] = await self._host.receive_value(step, f"{PROBE}/{skill}")
         return probe.value
+
+    async def _receive_packed_probe(self, step: int, skill: str) -> EvaluatedProbe | None:
+        packed_probe: bytes | None = (await self._host.receive_value(step, f"{PACKED_PROBE}/{skill}")).value
+        return msgspec.msgpack.decode(packed_probe, type=EvaluatedProbe) if packed_probe else None
 
     async def _receive_model(self, version: int) -> Shared[ModelState]:
         model = await self._host.receive_value(version, MODEL)
