@@ -58,12 +58,7 @@ class Recorder:
 
 
 def install_worker_hooks(recorder: Recorder) -> None:
-    submit_share, create_results = ShareCollector._submit_share, ShareCollector.create_results
-    row_counts: dict[int, int] = {}
-
-    def record_row_count(collector: ShareCollector, share: Any, context: Any, seed: bytes, count: int) -> Any:
-        row_counts[context.member_index] = count
-        return submit_share(collector, share, context, seed, count)
+    create_results = ShareCollector.create_results
 
     def record_shares(collector: ShareCollector) -> Any:
         rows = np.frombuffer(collector.custodian_products).reshape(-1, ROW_LENGTH)
@@ -71,14 +66,13 @@ def install_worker_hooks(recorder: Recorder) -> None:
             recorder.save_record(
                 collector._plan.key,
                 f"worker-{index}",
-                share=submitted.share if index < TARGET_COUNT else (),
+                share=submitted.received.share if index < TARGET_COUNT else (),
                 products=submitted.products + row[:-1],
                 norm=row[-1],
-                row_count=row_counts[index],
+                row_count=submitted.received.row_count,
             )
         return create_results(collector)
 
-    mock.patch.object(ShareCollector, "_submit_share", record_row_count).start()
     mock.patch.object(ShareCollector, "create_results", record_shares).start()
     install_sum_hook(recorder)
 

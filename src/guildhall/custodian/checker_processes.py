@@ -1,6 +1,7 @@
 """The child processes that run checks, because threads would wait for the GIL. See journal/custodian.md."""
 
 import asyncio
+import contextlib
 import logging
 import multiprocessing
 import os
@@ -71,6 +72,9 @@ def _serve_jobs(
 ) -> None:
     exit_with_parent(parent_pid)
     detach_from_parent()
+    # A new job then does not preempt the parent. gVisor rejects this policy.
+    with contextlib.suppress(OSError):
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     checker = Checker(opener)
     while True:
         result_writer.send(checker.run_job(job_reader.recv()))

@@ -26,11 +26,9 @@ from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.custodian_messages import CheckShares, Omission, ReleaseSum, SetBasis
 from guildhall.formats.wire.step_messages import StepKey
-from guildhall.protection.projections import Projector
+from guildhall.protection.projections import Projector, compute_group_size
 from guildhall.protection.sealing import SeedOpener
 
-# Larger jobs have less overhead, but the last ones of a step would leave checkers idle.
-MAX_SHARES_PER_JOB = 8
 # A step ends without a sum after more failures than this per checker, because its shares may cause them.
 MAX_FAILURES_PER_CHECKER = 2
 
@@ -98,9 +96,12 @@ class CustodianCore:
         jobs = []
         idle_indexes = (index for index in range(self._checker_count) if index not in self._busy_indexes)
         for name, basis in batch.bases.items():
-            shares = batch.waiting_shares[name]
+            shares, group_size = batch.waiting_shares[name], compute_group_size(basis.parameter_count)
             while shares and (index := next(idle_indexes, None)) is not None:
-                count = min(math.ceil(len(shares) / self._checker_count), MAX_SHARES_PER_JOB)
+                # A worker sends an incomplete group only at the end of the step, which waits for it.
+                count = (
+                    group_size if len(shares) >= group_size else math.ceil(len(shares) / self._checker_count)
+                )
                 jobs.append(job := CheckJob(batch.step, index, name, basis, shares[-count:]))
                 del shares[-count:]
                 batch.jobs[index].append(job)

@@ -31,6 +31,14 @@ NORM_TOLERANCE_FACTOR = 2
 # See compute_rounding_level. An estimate is never zero, which would mean "unknown".
 ROUNDING_LEVELS_PER_OCTAVE = 4
 MAX_ROUNDING_LEVEL = 80
+# Shares are processed in groups of at most this many elements and shares. All but a group's first then find
+# the directions in a CPU cache, and larger groups would delay the end of a step.
+MAX_GROUP_ELEMENTS = 1 << 20
+MAX_GROUP_SIZE = 8
+
+
+def compute_group_size(parameter_count: int) -> int:
+    return min(max(1, MAX_GROUP_ELEMENTS // parameter_count), MAX_GROUP_SIZE)
 
 
 class Projector:

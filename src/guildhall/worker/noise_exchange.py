@@ -59,10 +59,13 @@ class NoiseExchange:
         """Return the members of all workers to skip. Call this again without them, until there are none."""
         peers, first_name = self._peers, self._worker_names[0]
         self._round_index += 1
+        if self._shares:
+            await self._shares.submit_shares()
         peers.send_message([first_name], NoiseReport(self._get_topic("noise report"), tuple(updates)))
         protected = _select_protected(updates)
         # The sums follow the reports, so that they are transferred during the request to the custodian.
         if self._shares:
+            await self._shares.add_shares()
             await self._send_share_sum(self._shares.total if protected else None)
         if peers.name == first_name:
             await self._answer_reports(total)

@@ -1,9 +1,9 @@
 """One step's shares on one worker: their products, their sum, and their submission to the custodian.
 
-Call order: check_reply for each visit, then the rounds of a NoiseExchange, then create_results.
+Call order: check_reply for each visit; submit_shares and add_shares, in each round of a NoiseExchange;
+then create_results.
 """
 
-import asyncio
 import functools
 import logging
 from collections.abc import Awaitable
@@ -28,7 +28,7 @@ from guildhall.learning.curvature import score_products
 from guildhall.learning.step_scoring import UpdateScore
 from guildhall.learning.update import UpdateNorms, compute_max_norm, compute_noisy_max_norm
 from guildhall.learning.verdict import Verdict
-from guildhall.protection.projections import Floats, Projector, RandomRows
+from guildhall.protection.projections import Floats, Projector, RandomRows, compute_group_size
 from guildhall.protection.shares import create_share_context
 from guildhall.scoring.jobs import SharedBaseline
 from guildhall.system.computation_runner import ComputationRunner
@@ -50,12 +50,18 @@ class ShareServices(NamedTuple):
     coordinator_name: str
 
 
-class _SubmittedShare(NamedTuple):
+class _ReceivedShare(NamedTuple):
     share: Share
-    unit_multiple: int
+    context: messages.ShareContext
+    sealed_seed: bytes
+    row_count: int
+    verdict: Verdict
+
+
+class _SubmittedShare(NamedTuple):
+    received: _ReceivedShare
     # See Projector.add_share.
     products: Floats
-    verdict: Verdict
 
 
 class ShareCollector:
@@ -72,9 +78,9 @@ class ShareCollector:
         self._baseline = baseline
         self._step_unit = compute_step_unit(plan.message.learning_rate, plan.batch_size)
         self._random_seed = services.custodians.get_random_seed(plan.step)
-        self._unsent_shares: list[messages.SealedShare] = []
+        self._unsent_shares: list[_ReceivedShare] = []
+        self._unadded_shares: list[_ReceivedShare] = []
         self._directions: Shared[Vector] | None = None
-        self._projector: Projector | None = None
         # By member index.
         self._submitted: dict[int, _SubmittedShare] = {}
 
@@ -114,17 +120,44 @@ class ShareCollector:
             discount=self._plan.discounts[member.index],
             min_member_count=min_member_count,
         )
-        await self._submit_share(share, context, reply.sealed_seed, row_count)
-        projector = await self._get_projector()
-        products = await self._services.runner.run_computation(
-            "projection", lambda: projector.add_share(share, context.unit_multiple, self.total)
-        )
-        self._submitted[member.index] = _SubmittedShare(share, context.unit_multiple, products, verdict)
+        self._unsent_shares.append(_ReceivedShare(share, context, reply.sealed_seed, row_count, verdict))
+        if len(self._unsent_shares) >= compute_group_size(len(share)):
+            await self.submit_shares()
+            await self.add_shares()
         return verdict
 
+    async def submit_shares(self) -> None:
+        """Send the custodian the shares that check_reply has kept. On return, their basis exists."""
+        shares, self._unsent_shares = self._unsent_shares, []
+        if not shares:
+            return
+        sealed_shares = await self._services.runner.run_computation(
+            "random rows", lambda: tuple(map(self._create_sealed_share, shares))
+        )
+        name = self._services.coordinator_name
+        message = messages.CheckShares(self._plan.key, name, self._random_seed, sealed_shares)
+        self._services.custodians.send_message(self._session_key, message)
+        await self._get_directions()
+        self._unadded_shares += shares
+
+    async def add_shares(self) -> None:
+        """Add the submitted shares to total, and compute their products."""
+        shares, self._unadded_shares = self._unadded_shares, []
+        if not shares:
+            return
+        projector = Projector(self._create_basis((await self._get_directions()).value.data))
+        rows = await self._services.runner.run_computation(
+            "projection",
+            lambda: [
+                projector.add_share(each.share, each.context.unit_multiple, self.total) for each in shares
+            ],
+        )
+        for received, products in zip(shares, rows, strict=True):
+            self._submitted[received.context.member_index] = _SubmittedShare(received, products)
+
     def discard_share(self, member_index: int) -> None:
-        submitted = self._submitted.pop(member_index)
-        self.total -= np.int32(submitted.unit_multiple) * submitted.share
+        received = self._submitted.pop(member_index).received
+        self.total -= np.int32(received.context.unit_multiple) * received.share
 
     def verify_inputs(self) -> None:
         """Raises ExpiredHandleError if the directions' slot was reused while shares were multiplied."""
@@ -143,39 +176,23 @@ class ShareCollector:
             products = self._step_unit * (submitted.products + row[:-1])
             norms = UpdateNorms(self._step_unit * row[-1] / self._get_discount_factor(index), 0.0)
             fingerprint = products[:FINGERPRINT_SIZE].astype(np.float32)
-            results[index] = FilterResult(submitted.verdict, fingerprint, norms, products[-1])
+            results[index] = FilterResult(submitted.received.verdict, fingerprint, norms, products[-1])
             scores[index] = score_products(products[FINGERPRINT_SIZE:-1])
         return results, scores
 
-    async def _submit_share(
-        self, share: Share, context: messages.ShareContext, sealed_seed: bytes, row_count: int
-    ) -> None:
-        rows = _get_random_rows(self._random_seed, len(share))
-        products = await self._services.runner.run_computation(
-            "random rows", lambda: rows.multiply_share(share)
+    def _create_sealed_share(self, received: _ReceivedShare) -> messages.SealedShare:
+        context = received.context
+        products = _get_random_rows(self._random_seed, len(self.total)).multiply_share(received.share)
+        max_norm = self._get_discount_factor(context.member_index) * self._compute_max_norm(
+            received.row_count
         )
-        max_norm = self._get_discount_factor(context.member_index) * self._compute_max_norm(row_count)
         unit = self._step_unit * context.unit_multiple
-        self._unsent_shares.append(
-            messages.SealedShare(context, sealed_seed, tuple(products.tolist()), max_norm / unit)
-        )
-        # The replies that arrived together leave in one message.
-        await asyncio.sleep(0)
-        if shares := tuple(self._unsent_shares):
-            self._unsent_shares.clear()
-            name = self._services.coordinator_name
-            message = messages.CheckShares(self._plan.key, name, self._random_seed, shares)
-            self._services.custodians.send_message(self._session_key, message)
+        return messages.SealedShare(context, received.sealed_seed, tuple(products.tolist()), max_norm / unit)
 
     async def _get_directions(self) -> Shared[Vector]:
         baseline = await self._baseline
         self._directions = self._directions or cast(Shared[Vector], baseline.value.directions)
         return self._directions
-
-    async def _get_projector(self) -> Projector:
-        directions = await self._get_directions()
-        self._projector = self._projector or Projector(self._create_basis(directions.value.data))
-        return self._projector
 
     def _create_basis(self, directions: memoryview) -> messages.Basis:
         return messages.Basis(len(self.total), self._control.manifest.seed, directions)
