@@ -47,7 +47,10 @@ def test_only_measured_models_have_the_smaller_minimum(spec, expected):
         ([], [], 0, (0, 0)),
         ([2], [], 0, (1022, 0)),
         ([], [2], 0, (0, 1022)),
-        (32 * [32], [], 0, (0, 0)),
+        # The least noise that smooths the rounding of protected updates.
+        (32 * [32], [], 0, (4, 0)),
+        ([2], [2], 500, (255.5, 1)),
+        ([], 512 * [2], 500, (0, 0)),
         # No member knows more than an eighth of the noise.
         (7 * [4096], [], 0, (4096, 0)),
         ([1000, 24], [], 0, (6976, 0)),

@@ -99,7 +99,9 @@ def test_vetoes_and_faults_withhold_no_other_update_and_leave_no_sum_below_the_f
     entries = ledger.entries[:, :PROTECTED_COUNT]
     member_counts = (entries["status"] == Status.APPLIED).sum(axis=1)
     has_veto = (entries["status"] == Status.VETOED).any(axis=1)
-    has_supplement = np.array([bool(record.supplementary_noise) for record in ledger.steps])
+    # Every sum has the noise of 8 samples or fewer against the rounding; a small one needs far more.
+    weights = [sum(noise.weight for noise in record.supplementary_noise) for record in ledger.steps]
+    has_supplement = np.array(weights) > 16 * 10**6
     is_small = (member_counts > 0) & (member_counts < 8)
     assert (is_small & has_veto).any() and has_supplement[is_small].all()
     assert not (ledger.entries["reason"] == Reason.SMALL_GROUP).any()

@@ -8,17 +8,20 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.fingerprints import Fingerprinter
-from guildhall.codecs.shares import MAX_UNITS
+from guildhall.codecs.shares import MAX_UNITS, round_with_noise, subtract_mask
 from guildhall.custodian.checker_processes import CheckerProcesses
 from guildhall.custodian.core import CustodianCore
 from guildhall.custodian.server import CustodianServer, JobRunners
 from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError
-from guildhall.formats.wire.custodian_messages import ReleaseSum, SetBasis, ShareContext
+from guildhall.formats.wire.custodian_messages import ReleaseSum, SealedShare, SetBasis, ShareContext
 from guildhall.formats.wire.step_messages import StepKey
-from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
+from guildhall.protection.key_streams import expand_mask_bits
+from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, draw_noise, expand_noise
 from guildhall.protection.projections import MAX_DIRECTION_COUNT
-from guildhall.protection.sealing import verify_session_key
+from guildhall.protection.sealing import SeedSealer, ShareSeeds, verify_session_key
+from guildhall.protection.shares import create_share_context
 from guildhall.transport.certificates import Authority
+from tests.support.models import STANDIN_SPEC
 from tests.support.protection import AUTHORITY, CUSTODIAN_KEY, NOISE_SEED, STEP, Submission, create_basis
 
 UPDATES = 2 * np.random.default_rng(0).integers(-50, 50, (3, 600))
@@ -79,10 +82,50 @@ def test_sum_has_the_noise_of_the_floor_however_few_members_it_has(member_count)
         return submission.add_worker_shares(submission.release_sum(salt=salt))
 
     noise = measure_noise(b"")
-    assert noise.std() == pytest.approx(100 * max(8, member_count) ** 0.5, rel=0.02)
+    assert noise.std() == pytest.approx(100 * max(8, member_count + 8 / 256) ** 0.5, rel=0.02)
     # A member that knows every protected seed cannot subtract the supplementary noise without the salt.
-    expected_difference = 100 * (2 * max(0, 8 - member_count)) ** 0.5
+    expected_difference = 100 * (2 * max(8 / 256, 8 - member_count)) ** 0.5
     assert (noise - measure_noise(b"salt")).std() == pytest.approx(expected_difference, rel=0.02)
+
+
+@pytest.mark.parametrize(
+    "visits",
+    [
+        [(128, 0)] * 8 + [(8, 0)],
+        [(32, 0)] * 32 + [(2, 0)],
+        [(512, 0)] * 8 + [(64, 0)],
+        [(28, 0)] * 37 + [(28, 700)],
+    ],
+)
+def test_sum_modulo_the_other_members_unit_does_not_show_the_last_update(visits):
+    """The members' own noise reaches the floor. visits has their sample counts and discounts."""
+    core, length, batch_size = CustodianCore(AUTHORITY.key), 20_000, sum(count for count, _ in visits)
+    sealer, worker_total, shares = SeedSealer(core.session_key, CUSTODIAN_KEY), np.zeros(length, np.int64), []
+    for index, (count, discount) in enumerate(visits):
+        context = create_share_context(
+            STANDIN_SPEC,
+            0.003,
+            batch_size,
+            member_index=index,
+            row_count=count,
+            discount=discount,
+            min_member_count=1,
+        )
+        seeds, update = ShareSeeds(bytes([index]) * 32, NOISE_SEED), np.zeros(length, np.float32)
+        noise = draw_noise(NOISE_SEED, STEP, index, length, context.noise_deviation)
+        share = subtract_mask(
+            round_with_noise(update, noise, context.unit_multiple), expand_mask_bits(seeds.mask, length)
+        )
+        worker_total += np.int64(context.unit_multiple) * share
+        shares.append(SealedShare(context, sealer.seal_seed(seeds, STEP, context), (0.0,) * 32, 1e12))
+    submission = Submission(np.zeros((1, length)), core=core)
+    submission.check_shares(replace(submission.request, shares=tuple(shares)))
+
+    total = worker_total + np.frombuffer(submission.release_sum(range(len(visits))).data, np.int32)
+
+    modulus = shares[0].context.unit_multiple
+    assert shares[-1].context.unit_multiple % modulus
+    assert abs(np.exp(2j * np.pi * (total - update) / modulus).mean()) < 0.03
 
 
 def test_request_for_a_subset_releases_nothing_and_ends_the_step():

@@ -26,6 +26,9 @@ FLOOR_VISIT_COUNT = 8
 # that of its own noise. The second applies to small visits, whose few samples would each have a large part.
 MAX_SIGNAL_RATIO = 0.3
 MAX_OWN_SIGNAL_RATIO = 2
+# The custodian always adds at least the highest floor divided by this, which exceeds every update's rounding
+# unit. The sum modulo one unit would otherwise lack all updates with that unit, and their noise.
+MIN_SUPPLEMENT_DIVISOR = 256
 MIN_SAMPLE_COUNT = 1024
 UNMEASURED_MIN_SAMPLE_COUNT = 2048
 # For adapters on more layers than by default. The input of the first layer is the token embeddings.
@@ -99,9 +102,14 @@ def compute_supplement_weights(
     protected_terms: Collection[NoiseTerms], operator_terms: Collection[NoiseTerms] = ()
 ) -> SupplementWeights:
     """The service knows the noise of operator_terms, so that does not count toward the custodian's sum."""
-    custodian_weight = _compute_shortfall(protected_terms, 0)
+    min_weight = max((terms.floor for terms in protected_terms), default=0) // MIN_SUPPLEMENT_DIVISOR
+    custodian_weight = max(_compute_shortfall(protected_terms, 0), min_weight)
     protected_weight = custodian_weight + sum(terms.weight for terms in protected_terms)
-    return SupplementWeights(custodian_weight, _compute_shortfall(operator_terms, protected_weight))
+    service_weight = _compute_shortfall(operator_terms, protected_weight)
+    # The protected sum is a multiple of the step's unit, so it hides no update with less noise than that.
+    if protected_terms and any(0 < terms.weight < SAMPLE_WEIGHT for terms in operator_terms):
+        service_weight = max(service_weight, SAMPLE_WEIGHT)
+    return SupplementWeights(custodian_weight, service_weight)
 
 
 def derive_supplement_weights(spec: ModelSpec, entries: Entries) -> SupplementWeights:

@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from guildhall.accounting.entries import FINGERPRINT_SIZE
 from guildhall.accounting.noise_floor import compute_supplement_weights, scale_deviation
 from guildhall.codecs.shares import Share, create_custodian_share
 from guildhall.dataplane.arena import Arena, Shared
@@ -142,8 +141,7 @@ class ReleaseJob:
     def _add_supplement(self, total: ShareTotal) -> Floats:
         """Return the fingerprint of the supplementary noise."""
         contexts = [share.context for share in self.included]
-        if not (weight := compute_supplement_weights([context.terms for context in contexts]).custodian):
-            return np.zeros(FINGERPRINT_SIZE)
+        weight = compute_supplement_weights([context.terms for context in contexts]).custodian
         deviation = scale_deviation(max(context.sample_deviation for context in contexts), weight)
         seeds = {share.context.member_index: share.seeds.noise for share in self.included}
         seed = combine_seeds("custodian", seeds, self.salt)

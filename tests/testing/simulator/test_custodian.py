@@ -105,7 +105,7 @@ def ignore_min_member_count(monkeypatch):
 
 def omit_the_rules(monkeypatch):
     monkeypatch.setattr(
-        shares, "evaluate_rules", lambda *_: shares.Verdict(shares.Status.APPLIED, Reason.NONE)
+        shares, "evaluate_cheap_rules_first", lambda *_: shares.Verdict(shares.Status.APPLIED, Reason.NONE)
     )
 
 

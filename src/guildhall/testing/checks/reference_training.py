@@ -171,8 +171,15 @@ def count_supplement_samples(spec: ModelSpec, record: StepRecord, entries: Entri
         group = noisy[noisy["is_protected"] == is_protected]
         total_count += sum(_discount_samples(entry, _count_samples(entry)) for entry in group)
         floors = (_discount_samples(entry, count_floor_samples(spec, record, entry)) for entry in group)
+        floor = max(floors, default=0)
+        # The least noise that smooths the rounding of the protected updates.
+        if is_protected:
+            min_count = round(floor * 10**6) // 256 / 10**6
+        else:
+            is_small = (0 < round(_discount_samples(entry, _count_samples(entry)), 6) < 1 for entry in group)
+            min_count = float(len(group) < len(noisy) and any(is_small))
         # The counts are multiples of 1e-6, and a square root would magnify their rounding error near zero.
-        counts.append(round(max(0, max(floors, default=0) - total_count), 6))
+        counts.append(round(max(min_count, floor - total_count), 6))
         total_count += counts[-1]
     return counts[0], counts[1]
 

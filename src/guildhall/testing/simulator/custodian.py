@@ -58,9 +58,10 @@ class ReleaseLog:
         for context, share_seeds, _ in job.included:
             share = expand_share(step, context, share_seeds, np.empty(len(actual), np.float32))
             actual -= context.unit_multiple * share.astype(np.int64)
-        weight = max(each.floor_weight for each in contexts) - sum(each.noise_weight for each in contexts)
+        floor = max(each.floor_weight for each in contexts)
+        weight = max(floor // 256, floor - sum(each.noise_weight for each in contexts))
         seeds = {share.context.member_index: share.seeds.noise for share in job.included}
-        deviation = contexts[0].sample_deviation * math.sqrt(max(0, weight) / 10**6)
+        deviation = contexts[0].sample_deviation * math.sqrt(weight / 10**6)
         seed = combine_seeds("custodian", seeds, job.salt)
         if np.abs(actual - expand_noise(seed, step, SUPPLEMENT_INDEX, len(actual), deviation)).max() > 0.51:
             raise ViolationError(f"{subject} lacks the noise of its floor")
