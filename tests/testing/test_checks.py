@@ -496,13 +496,14 @@ def test_skipping_a_member_is_a_shortfall_only_while_it_is_healthy(run_directory
     assert not any("member-000" in shortfall for shortfall in participation.find_shortfalls())
 
 
-def load_with_period(run_directory, latency_seconds):
+def load_with_period(run_directory, latency_seconds, **fields):
     """Return the evidence as if member-000 had latency_seconds, and period 4 throughout."""
     evidence = Evidence.load(run_directory)
     entries = evidence.ledger.entries[:, 0]
     entries["period_exponent"] = 2
     entries[["status", "reason"]][np.arange(len(entries)) % 4 > 0] = Status.SKIPPED, Reason.NOT_DUE
-    cohorts = tuple(replace(cohort, latency_seconds=latency_seconds) for cohort in evidence.workload.cohorts)
+    fields["latency_seconds"] = latency_seconds
+    cohorts = tuple(replace(cohort, **fields) for cohort in evidence.workload.cohorts)
     return dataclasses.replace(evidence, workload=replace(evidence.workload, cohorts=cohorts))
 
 
@@ -515,6 +516,13 @@ def test_only_a_distant_member_may_have_a_period(run_directory):
     assert list_shortfalls_of_first_member(load_with_period(run_directory, 0.049)) == [
         "member_id=member-000 has period=4 at round_trip_seconds=0.049"
     ]
+
+
+def test_transfer_of_a_rounded_visit_excuses_no_period(run_directory):
+    """In float32, this link would need over 50 ms."""
+    evidence = load_with_period(run_directory, 0.01, upload_megabits_per_second=50)
+    [shortfall] = list_shortfalls_of_first_member(evidence)
+    assert "has period=4" in shortfall
 
 
 @pytest.mark.parametrize("reason", [Reason.SLOW_NODES, Reason.LATE, Reason.UNRESPONSIVE, Reason.NODE_ERROR])

@@ -19,6 +19,9 @@ MIN_QUOTA_FRACTION = 0.95
 MIN_DISCLOSURE_FRACTION = 0.9
 # A member with a shorter round trip must be due in every step.
 MIN_DISTANT_SECONDS = 0.05
+# Per parameter, each way. A model delta and one probe's gradient together are about as large as a share.
+SHARE_BYTES = 2
+CODEC_BYTES = {"int8": 1, "float32": 4}
 # These follow from the member's profile, so they count as vetoes do.
 PROFILE_SKIP_REASONS = (Reason.PROFILE_COST, Reason.ALL_EXCLUDED)
 LOSS_TARGET_VERSION = 120
@@ -109,10 +112,11 @@ class Participation:
     def _estimate_round_trip(self, member_id: str) -> float:
         """Return the seconds that the member's link adds to a visit that moves the parameters both ways."""
         workload = self._evidence.workload
-        if workload.get_member_cohorts()[member_id].region:
+        if (cohort := workload.get_member_cohorts()[member_id]).region:
             # The workload does not state the distance between regions.
             return math.inf
-        byte_count = np.float32().nbytes * self._evidence.ledger.creation.manifest.parameter_count
+        element_bytes = SHARE_BYTES if cohort.is_protected else CODEC_BYTES[workload.policy.visit_codec]
+        byte_count = element_bytes * self._evidence.ledger.creation.manifest.parameter_count
         return AgentLink(workload, member_id, node_id="").compute_mean_delay(byte_count)
 
     def _compute_fractions(self, rows: slice | Mask, axis: int) -> NDArray[np.float64]:

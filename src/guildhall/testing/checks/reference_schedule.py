@@ -92,11 +92,15 @@ class ReferenceSchedule:
         self._policy = TrainingPolicy()
         self._has_pay_rules = False
         self._model_index = 0
+        # The step that began the latest model change.
+        self._model_step = 0
         self._floor_sample_count = 0
 
     def skip_step(self, record: StepRecord) -> None:
         """Apply the record's events, and ignore its entries."""
         self._is_aligned = record.is_aligned and record.format_version == 4
+        if any(isinstance(event.change, events.ModelChanged) for event in record.events):
+            self._model_step = record.step
         for event in record.events:
             self._apply_event(event)
         if not all(isinstance(event.change, events.ProfileEdited) for event in record.events):
@@ -170,7 +174,9 @@ class ReferenceSchedule:
             else:
                 share = self._policy.max_period_share
                 is_small = (period - 1) * self.quotas[index] <= share * self.quotas.sum()
-                early_limit = max(1, share * record.step) if record.format_version < 5 else period
+                early_limit = max(4, (record.step - self._model_step) / 2)
+                if record.format_version < 5:
+                    early_limit = max(1, share * record.step)
                 is_short = period <= min(self._policy.max_period, early_limit)
                 is_legal = record.step % period == 0 and is_small and is_short
             if not is_legal:

@@ -4,7 +4,6 @@ from collections.abc import Mapping
 from fractions import Fraction
 
 import numpy as np
-from msgspec.structs import replace
 
 from guildhall.accounting.balances import Balances
 from guildhall.accounting.control import apply_events
@@ -208,23 +207,24 @@ class SafetyChecker:
     def _check_new_voters(self) -> None:
         """A replica whose disk was ever damaged counts as a holder, since it may still be copying."""
         self.occurrences[Occurrence.VOTER_CHANGE] += 1
-        voters = replace(self._configuration, joint_voters=())
+        voters = self._configuration.voters
         for version, record_hash in enumerate(self.hashes):
             holders = [
                 name
-                for name in voters.voters
+                for name in voters
                 if name in self._damage_revisions or self._disks[name].read_payload(version, record_hash)
             ]
-            if not voters.has_majority(holders):
+            if 2 * len(holders) <= len(voters):
                 raise ViolationError(
-                    f"of the new voters {voters.voters}, only {holders} hold model_version={version}"
+                    f"of the new voters {voters}, only {holders} hold model_version={version}"
                 )
 
     def _read_from_majority(self, version: int, record_hash: str) -> StepPayload:
         payloads = {name: disk.read_payload(version, record_hash) for name, disk in self._disks.items()}
         holders = [name for name, payload in payloads.items() if payload or self._has_unreported_damage(name)]
         payload = next(filter(None, payloads.values()), None)
-        if payload is None or not self._configuration.has_majority(holders):
+        voter_sets = filter(None, (self._configuration.voters, self._configuration.joint_voters))
+        if payload is None or any(2 * len({*holders} & {*voters}) <= len(voters) for voters in voter_sets):
             raise ViolationError(f"model_version={version} was committed while only {holders} had stored it")
         return payload
 
