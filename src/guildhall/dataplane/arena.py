@@ -130,7 +130,7 @@ class Arena:
     def __init__(self) -> None:
         if (machine := platform.machine()) != "x86_64":
             raise GuildhallError(
-                f"a worker cannot run on machine={machine}, because its shared memory requires the "
+                f"a worker or custodian cannot run on machine={machine}, because its shared memory requires the "
                 "memory ordering of x86_64"
             )
         number = create_memory_file("guildhall-arena")
