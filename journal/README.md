@@ -23,6 +23,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Label test](label-test.md) | Finding wrong labels from one dot product, for protected members too |
 | [Label smoothing](label-smoothing.md) | What it gains, and why it is not the default |
 | [Protected contributions](protected-contributions.md) | Shares without a modulus, session keys, and scores from dot products |
+| [16-bit shares](16-bit-shares.md) | The unit, the mask's shape, norms below the rounding error, and a disclosure through the sum's last digits |
+| [Custodian](custodian.md) | One answer per step, processes instead of threads, and why no seeds are sent ahead |
 | [Sampled probe checks](sampled-probe-checks.md) | How a protected node checks the service's probe results with 4% of its CPU time |
 | [Fingerprints](fingerprints.md) | Detecting a dropped or doubled update without storing updates |
 | [Member keys](member-keys.md) | Which edits are signed, what a node remembers, and replacing lost keys |

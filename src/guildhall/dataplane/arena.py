@@ -130,8 +130,8 @@ class Arena:
     def __init__(self) -> None:
         if (machine := platform.machine()) != "x86_64":
             raise GuildhallError(
-                f"a worker or custodian cannot run on machine={machine}, because its shared memory requires the "
-                "memory ordering of x86_64"
+                f"a worker or custodian cannot run on machine={machine}, because its shared memory "
+                "requires the memory ordering of x86_64"
             )
         number = create_memory_file("guildhall-arena")
         weakref.finalize(self, os.close, number)
