@@ -63,3 +63,35 @@ A restarted replica answers for its store only after a linearizable read has sho
 
 The limit is that of a rollback of all disks. A removed replica never rejoins, so damage to removed replicas adds up. If all
 replicas of an earlier set run again, and none of their disks knows a later version, they form a ledger that no current process contacts.
+
+## The other hosts
+
+Orchestrators and API servers need no entry, since nobody connects to them by name; workers only get the API addresses for renewals. Workers
+never read etcd. Each orchestrator sends them the configuration on the connection that carries its routes and uploads, so it always arrives first.
+Orchestrators, API servers and replicas read it with transactions that they sent anyway.
+
+Version 1 fixes only the voters' names. The procedure of 0.4.0, new files and a restart of each host, therefore works until the first `deploy apply`.
+
+## What went wrong
+
+| Guess | Finding | Change |
+| --- | --- | --- |
+| A recovery's members can always be the voters. | By analysis: with one damaged disk, the replica that leaves can have the only latest log. | It seeds as one further member. That occurred once in 300 seeds. |
+| A new replica's empty disk can count as damaged. | The simulation does not recover in 2 of 19 seeds. | The `new-replica` file. |
+| A new voter can add its own member first, as a restarting one does. | Two replicas commit that are a majority of neither set, in 1 of 120 seeds. | The order in 2. |
+| A replica may adopt any later version that a peer shows. | By analysis: a disk from before a restore has a higher version, and would stay in the others' memory. | Only versions of its own ledger are kept. Others are followed while most peers have them. |
+| `cluster change` should update the agents' files. | An agent reloads a changed file: 18 of 20 members missed a step. | Only the files of stopped agents change. |
+| A restarted worker is back once it is warm. | After repeated restarts, the leader's backoff kept it out for some more seconds, while the next process stopped. | `host restart` waits for that too. |
+
+## Evidence
+
+Planted bugs, and the seeds of the guard's simulation that report them:
+
+| Bug | Result |
+| --- | --- |
+| All voters change at once | A minority commits in 2 of 2 seeds. This is a test. |
+| A new voter is added before a missing old one | A minority commits in 1 of 120. |
+| A recovery counts only the voters | No recovery in 2 of 22; no lost entry in those. |
+| A new replica counts as damaged | No recovery in 2 of 19. |
+
+The product's simulator changes the step stores and workers. Two tests there remove the version from the commit, and the wait for the data.

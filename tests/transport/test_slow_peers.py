@@ -5,13 +5,14 @@ import pytest
 from guildhall.transport.slow_peers import PROBE_INTERVAL_SECONDS, SlowPeerDetector
 
 
-def run_probes(detector, get_delays, duration_seconds, utilization=0.1):
+def run_probes(detector, get_delays, duration_seconds, utilization=0.1, idle_name=None):
     """Return the times at which slow_names changed, with its new value."""
     changes = []
     for index in range(int(duration_seconds / PROBE_INTERVAL_SECONDS)):
         now, previous_names = index * PROBE_INTERVAL_SECONDS, detector.slow_names
         for name, delay_seconds in get_delays(now).items():
-            detector.record_reply(name, now - delay_seconds, utilization * now, now)
+            cpu_seconds = now * (0.03 if name == idle_name else utilization)
+            detector.record_reply(name, now - delay_seconds, cpu_seconds, now)
         detector.update_peers(utilization * now, now)
         if detector.slow_names != previous_names:
             changes.append((round(now), set(detector.slow_names)))
@@ -36,6 +37,12 @@ def run_probes(detector, get_delays, duration_seconds, utilization=0.1):
 )
 def test_peers_that_are_avoided(get_delays, utilization, expected_changes):
     assert run_probes(SlowPeerDetector(0), get_delays, 60, utilization) == expected_changes
+
+
+@pytest.mark.parametrize(("idle_name", "expected_changes"), [("b", []), ("a", [(13, {"a"})])])
+def test_idle_peer_does_not_displace_one_that_works(idle_name, expected_changes):
+    changes = run_probes(SlowPeerDetector(0), lambda now: {"a": 0.1 * (now > 10), "b": 0}, 30, 0.3, idle_name)
+    assert changes == expected_changes
 
 
 def test_peer_that_is_slow_only_under_load_is_tried_ever_more_rarely():

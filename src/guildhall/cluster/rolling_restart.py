@@ -17,6 +17,8 @@ from guildhall.ledger.training.presence import read_presence_revisions
 
 READY_TIMEOUT_SECONDS = 300.0
 POLL_INTERVAL_SECONDS = 0.2
+# A worker's return begins a new epoch. A stop before its first commit would add to the same gap.
+WORKER_SETTLE_SECONDS = 3.0
 
 
 def restart_in_turn(host: Host, names: Sequence[str] | None, report: Callable[[str], None]) -> None:
@@ -78,5 +80,7 @@ async def _wait_until_ready(host: Host, name: str) -> str | None:
 
     async with LedgerClient(config.topology, config.tls) as ledger:
         if role == "worker":
-            return await wait_until(is_used, "the leader does not use it")
+            problem = await wait_until(is_used, "the leader does not use it")
+            await asyncio.sleep(WORKER_SETTLE_SECONDS)
+            return problem
         return await wait_until(is_present, "it does not reach the ledger")

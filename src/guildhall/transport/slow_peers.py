@@ -4,7 +4,7 @@ A probe's delay counts from the time at which it was due, and excludes the short
 A process that responds at once during half of the time has a median delay near zero. So a process with a
 long median delay is either busy, which its CPU time shows, or slow: throttled, swapping, or behind a
 congested link. It is avoided only if comparable processes are faster even in their slow moments, so an
-overload of the whole cluster changes nothing.
+overload of the whole cluster changes nothing. An idle process is not comparable with one that works.
 """
 
 import asyncio
@@ -32,6 +32,8 @@ MIN_DELAY_SECONDS = 0.015
 MIN_DELAY_RATIO = 2.0
 TAIL_QUANTILE = 0.9
 BUSY_UTILIZATION = 0.5
+# A process is compared only with those that use at least this fraction of its CPU time.
+MIN_REFERENCE_LOAD = 0.25
 MIN_HOLD_SECONDS = 10.0
 MAX_HOLD_SECONDS = 640.0
 
@@ -119,7 +121,14 @@ class SlowPeerDetector:
         delay_seconds = delays.tail_seconds if name in self.slow_names else delays.median_seconds
         if delay_seconds <= self._min_delay_seconds or _is_busy(self._samples[name]):
             return False
-        return self._is_outlier(delay_seconds, [each for peer, each in self._delays.items() if peer != name])
+        # Otherwise, a worker that has just restarted would displace the one that trains on a loaded host.
+        min_utilization = MIN_REFERENCE_LOAD * _measure_utilization(self._samples[name])
+        references = [
+            peer_delays
+            for peer, peer_delays in self._delays.items()
+            if peer != name and _measure_utilization(self._samples[peer]) >= min_utilization
+        ]
+        return self._is_outlier(delay_seconds, references)
 
     def _is_outlier(self, delay_seconds: float, references: Sequence[_Delays]) -> bool:
         tail_seconds = median_low([each.tail_seconds for each in references] or [math.inf])
@@ -152,6 +161,11 @@ async def probe_peers(
 def _summarize_delays(samples: deque[_Sample]) -> _Delays:
     delays = sorted(sample.delay_seconds for sample in samples)
     return _Delays(delays[(len(delays) - 1) // 2], delays[int(TAIL_QUANTILE * len(delays))])
+
+
+def _measure_utilization(samples: deque[_Sample]) -> float:
+    first, last = samples[0], samples[-1]
+    return (last.cpu_seconds - first.cpu_seconds) / max(last.time - first.time, PROBE_INTERVAL_SECONDS)
 
 
 def _is_busy(samples: deque[_Sample]) -> bool:
