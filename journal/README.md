@@ -80,6 +80,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Scoring compiler](scoring-compiler.md) | Compiling the validation loss, one sample per SIMD lane |
 | [Probes on many hosts](probe-exchange.md) | One owner per probe, 16-bit gradients with an error bound, and why float32 probes lost |
 | [Gradient passes](gradient-passes.md) | Compiling the encoder, trunk and probe gradients |
+| [Sums per visit](sums-per-visit.md) | Deferred outer products, trunk products on four samples, and the loss gradient one sample at a time |
+| [Scorer jobs](scorer-jobs.md) | Scores without a vector of updated weights, why rules stay at the multiplication rate, and priorities that gained nothing |
 | [Pretrained encoders](pretrained-encoders.md) | Cached layers, adapter placement, handwritten kernels and the wait for absent nodes; why bfloat16 and curvature terms lost |
 | [Checking the compiler](compiler-checks.md) | Differential tests, and comparisons on real samples and weights |
 | [The compiled passes on AVX2](avx2-kernels.md) | Kernel profile, SMT tuning and agent read-ahead |
