@@ -88,6 +88,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Validation pool](validation-pool.md) | Draws from a pool, and the noise that remains in pay |
 | [Sampled scoring](sampled-scoring.md) | The sampling design and subset size, by payout distance |
 | [Worker speed](worker-speed.md) | The host cache, hedging delay, worker count and scheduling priorities |
+| [8-bit visits](rounded-visits.md) | The codec, elements on a rounding boundary, one round trip, and why the rate did not double |
+| [Fused vector kernels](vector-kernels.md) | One way to compile a pass over a parameter vector |
 | [The CPU time of a visit](visit-cost.md) | Saved products, deferred trunk gradients and inline replies, each by itself |
 | [Member isolation](member-isolation.md) | Requests charged by CPU time, and a budget of permanent records |
 | [Overload](overload.md) | Bounded queues, the index by member, and reads on slow disks |

@@ -64,6 +64,7 @@ Three kinds of checks run automatically. [Another entry](compiler-checks.md#choi
 - A float64 recomputation confirms `recomputed_step_count` random steps, and as many steps that follow a failover. Every score must agree within 2e-7, and the model within
   rounding error plus 1e-4 of the updates' norm. Every verdict must agree, unless the measurement is within a relative 1e-5 of its limit.
   A protected update also gets its fixed-point error as tolerance, and its score only must not exceed the first-order term.
+  The recomputation repeats a visit's [rounding](rounded-visits.md#elements-on-a-boundary), and an element within float32 error of a boundary may have either level.
   If two inputs of a max-pool differ by less than float32's error, the gradient may follow either input.
 - Every stored optimizer state follows from the previous one, within 1e-4.
 
