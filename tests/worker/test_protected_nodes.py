@@ -3,7 +3,7 @@ import pytest
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.events import NodeDataChanged
 from guildhall.config import Disclosure
-from guildhall.formats.wire.agent_messages import Hello, InputsMissing
+from guildhall.formats.wire.agent_messages import Hello, InputsMissing, VisitIdentity
 from guildhall.worker.visits import VISITS_PER_ORDER, SendModel
 from tests.support.worker import NODE_IDS, WorkerHarness
 
@@ -86,3 +86,20 @@ def test_model_is_sent_ahead_to_the_node_of_the_next_visit(protected_worker):
         node_ids.add(attempt.node.node_id)
 
     assert node_ids == set(NODE_IDS)
+
+
+@pytest.mark.parametrize(("queue_seconds", "expected_delay"), [(0.0, 0.1), (0.08, 0.02)])
+def test_pongs_that_wait_for_the_worker_do_not_delay_later_hedges(
+    protected_worker, queue_seconds, expected_delay
+):
+    sessions = protected_worker.sessions
+    session = sessions.by_link["first"]
+    for step in range(100):
+        session.least_ping_seconds = 0.0
+        sessions.record_pong(session, step, step + 0.03)
+        session.send_early_ping(VisitIdentity(1, step), step + 0.5)
+        sessions.record_pong(session, step + 0.5, step + 0.63, queue_seconds)
+
+    sessions.pong_delays.start_step()
+
+    assert sessions.pong_delays.compute_hedge_seconds(0) == pytest.approx(expected_delay, abs=0.01)

@@ -187,7 +187,8 @@ class WorkerServer:
         if session.link not in self.sessions.by_link:
             return
         if isinstance(message, agent_messages.Pong):
-            self.sessions.record_pong(session, message.send_time, now)
+            queue_seconds = cast(Connection, session.link).measure_queue_seconds()
+            self.sessions.record_pong(session, message.send_time, now, queue_seconds)
         elif isinstance(message, agent_messages.VisitReply) and (trainer := self._trainer):
             if isinstance(message, agent_messages.FirstReply):
                 session.queue_seconds = cast(Connection, session.link).measure_queue_seconds()

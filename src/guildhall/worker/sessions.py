@@ -145,13 +145,16 @@ class SessionRegistry:
         if session.link in self.by_link:
             self._failed_sessions[session.link] = session
 
-    def record_pong(self, session: AgentSession, send_time: float, now: float) -> None:
+    def record_pong(
+        self, session: AgentSession, send_time: float, now: float, queue_seconds: float = 0.0
+    ) -> None:
+        """queue_seconds is how long the pong waited in the socket. That wait never causes a hedge."""
         session.ping_seconds = seconds = max(0.0, now - send_time)
         session.pong_time = now
         session.least_ping_seconds = min(seconds, LEAST_PING_GROWTH * session.least_ping_seconds or seconds)
         if send_time == session.early_ping_time:
             session.awaits_early_pong = False
-            self.pong_delays.record_delay(seconds - session.least_ping_seconds)
+            self.pong_delays.record_delay(max(0.0, seconds - queue_seconds - session.least_ping_seconds))
         session.distance_seconds = min(session.distance_seconds, seconds)
         if session.missed_timeout_seconds is None:
             return
