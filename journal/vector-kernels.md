@@ -34,5 +34,5 @@ The last four are bound by the caches, so the vector width makes no difference. 
 
 ## What it gained
 
-In a profile of a worker, building and measuring an update took 13.1% of the samples before (scale 5.5, a rule's dot products 2.9, fingerprint and label product 4.5, without the sum) and 15.5% after, of a worker that had become 28% faster for other reasons.
-So **the fusion gained little on a worker**, where the prototype had measured 8%: in a cluster these passes wait for memory, and take about ten times their warm time either way. The kernels matter for the codecs, which NumPy could not run at this cost.
+The passes over one applied update with one rule were timed alternately in one process with AVX2 code, after overwriting 32 MB. In three runs, NumPy took 915, 1,049 and 1,105 µs, and the kernels 549, 641 and 678.
+We estimate that at 6% of a worker, since half of the updates are vetoed. Cold, the kernels take six times their warm time: they wait for the scale, the probe's gradient and the sum, which no fusion avoids.
