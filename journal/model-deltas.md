@@ -18,6 +18,8 @@ Every noisy update of a step is a multiple of one unit, and their sum has a devi
 | The same in a step whose sum is on no grid | 400 | Four more planes hold the difference between the bits of the weight and of the prediction. They are empty otherwise. |
 
 So one format is exact for any two models, and the unit only decides its size. Encoding takes 0.8 ms per step and worker, and decoding 0.3 ms with warm caches and 1.0 ms in a cluster.
+A step with consenting members misses the aim of 16 bits, and has 22. Rounding their updates to the unit would put a second discontinuous rounding behind the 8-bit one in every checker, and rounding only the sum
+would change the model by more than the applied updates. The 190 KB take 15 ms at 100 Mbit/s, which a member with skill rules spends waiting for its probes anyway, so neither was built.
 `zstandard` is a new dependency. PyArrow has the same codec, but importing it costs each agent 5 MiB of private memory and starts threads before the fork.
 
 The second moment follows from two consecutive weights and five numbers, in correctly rounded operations, so the node derives it in the same pass. Sending a rounded `scale` instead would need no state,
@@ -56,3 +58,51 @@ The bound has to be probabilistic. Within the bound the node computes the float6
 
 Measured gradients have a mean magnitude of half their root mean square and elements of 37 to 69 times that, so an entropy coder gains more than scales per block. Subtracting the dither makes the error uniform,
 which lowers the bound for a probability of 1e-18 from 4.6 levels to 2.65. If a probe's pass is long for the model's size, as with MiniLM, the level is 256 times finer and the gradient has about 14 bits.
+
+## Dispatch
+
+On 32 cores, the first version left the median request at 89 ms and the last at 151 ms, although the probes were evaluated after 29 ms. The worker is one thread, and did everything for all members in phases.
+
+| Cause | Change |
+| --- | --- |
+| A coordinator sent all its models before its event loop submitted the probes' jobs | It yields between members. On 4 cores the jobs start after 16 ms instead of 43. |
+| Every request waited for all models and all probes | One pass, slowest member first: a member whose probes are there starts, and any other receives the model and waits. The deadline counts from the last probe. |
+| Each worker encoded each skill's gradient, which took 2 ms under a profiler | One job on a scorer encodes it for the host. |
+| Pongs waited in their sockets during the dispatch, which raised the threshold of later hedges | That wait is subtracted. Its gain was not measured. |
+
+## Measurements
+
+Four cores of a shared machine, old and new alternately, three seeds, all runs valid. The service's fixed work saturates those cores and the machine's speed varied by a fifth,
+so the rates show no gain that exceeds their noise. The custodian's CPU time, which these changes do not affect, shows that variation.
+
+50 members with 250 nodes on the links of `protected-internet.toml`, two skills, 20 s:
+
+| | Before | Deltas, rounded probes and the model sent ahead |
+| --- | --- | --- |
+| KB downloaded per visit, with 0.9 skills | 1,647; 1,631; 1,656 | 416; 400; 417 |
+| Steps per second | 1.90; 1.75; 1.70 | 1.70; 1.80; 1.95 |
+| CPU ms per step: agents | 483; 553; 546 | 637; 618; 533 |
+| Workers | 286; 334; 333 | 270; 277; 233 |
+| Custodian | 78; 88; 87 | 96; 96; 81 |
+
+So the deltas save the links three quarters of their bytes, and the workers a fifth of their time, but the nodes nothing: decoding costs them what TLS did.
+
+72 members with 144 nodes on loopback, eight skills, 15 s:
+
+| | Phases | One pass | One pass, and probes encoded per host |
+| --- | --- | --- | --- |
+| Steps per second | 1.20; 1.27; 1.87 | 1.33; 1.67; 1.67 | 0.93 (beside unit tests); 2.13; 2.00 |
+| CPU ms per step: workers | 372; 299; 345 | 370; 327; 326 | 351; 292; 288 |
+| Custodian | 131; 109; 127 | 130; 122; 112 | 129; 113; 106 |
+
+A node's 13.4 ms per visit on links were then: its gradient 2.1, first checks of a probe 1.5, update and noise 1.3, the delta 1.0, measured rules 0.9, decoding probes 0.6, `scale` 0.55, the checksum 0.26 and the mask 0.27.
+The profile guard and the visit log took 0.16 each, and the benchmark's byte counting at most 0.36. So the probe checks explain most of the growth since 0.4.0, and nearly all of them are first uses, which a long run amortizes.
+
+Agents had 37.7 MiB each after 45 s, because a cache kept the float64 buffers of every probe that a node had ever checked. They keep only the current probes now, and had 31.8 MiB after 60 s.
+
+## Tried or considered without gain
+
+- Applying a delta only when its request arrives, with warm caches: 0.15 ms of 5.4 in a test with 40 nodes in one process, which does not repay the sharing between threads.
+- Receiving into uninitialized memory: 5 microseconds per 256 KB, and more time for small frames.
+- Preparing masks or noise on an idle node was not built. It would add a wake-up and keep 1 MB per node, to move about 1 ms.
+- Checking a new probe after the reply would take up to 38 ms off a node's first visit. It was rejected, because a service that is always wrong would then get one update from each node.
