@@ -95,10 +95,7 @@ def test_custom_model_without_a_loss_is_not_committed_between_held_out_measureme
 def test_model_without_a_loss_begins_no_step_until_the_next_change():
     with simulate_cluster(Scheduler(seed=0), ClusterShape(client_count=0)) as cluster:
         cluster.scheduler.advance_time(3)
-        with (
-            patch("guildhall.scoring.jobs.compute_sample_losses", return_value=np.array([math.nan])),
-            patch.object(cluster.checker, "_check_commit"),
-        ):
+        with patch("guildhall.scoring.jobs.compute_sample_losses", return_value=np.array([math.nan])):
             cluster.scheduler.advance_time(20)
             leader = cluster.get_leader()
             cluster.scheduler.advance_time(20)
