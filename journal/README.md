@@ -83,6 +83,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Sums per visit](sums-per-visit.md) | Deferred outer products, trunk products on four samples, and the loss gradient one sample at a time |
 | [Scorer jobs](scorer-jobs.md) | Scores without a vector of updated weights, why rules stay at the multiplication rate, and priorities that gained nothing |
 | [Pretrained encoders](pretrained-encoders.md) | Cached layers, adapter placement, handwritten kernels and the wait for absent nodes; why bfloat16 and curvature terms lost |
+| [Cheaper products for an encoder](encoder-products.md) | The roofline of MiniLM; why 16-bit integers, bfloat16 and Winograd's inner product lost |
+| [The cost of a small cooperative](small-cooperative-cost.md) | CPU time against centralized PEFT, the nodes' cache, a draw that follows the quota, and the learning rate |
 | [Checking the compiler](compiler-checks.md) | Differential tests, and comparisons on real samples and weights |
 | [The compiled passes on AVX2](avx2-kernels.md) | Kernel profile, SMT tuning and agent read-ahead |
 | [Validation pool](validation-pool.md) | Draws from a pool, and the noise that remains in pay |

@@ -31,7 +31,7 @@ Evaluators repeat the comparison on their own samples and the current weights:
 | Compared | When | Tolerance | Beyond it |
 | --- | --- | --- | --- |
 | Each program with eager execution | At compilation | 2e-5 of the norm; 1e-10 in float64 | That pass runs eagerly |
-| Float64 programs with eager execution, on up to 8 real samples | Every 32nd pass, or 512th below 8 samples | 1e-10 of the norm | The host's workers run eagerly |
+| Float64 programs with eager execution, on up to 8 real samples, or 2 for a pretrained encoder's kernels | Every 32nd pass, or 512th below 8 samples | 1e-10 of the norm | The host's workers run eagerly |
 | A probe's float32 logits with float64 | Every step | 4 times the largest difference is the rules' margin | Samples are repeated in float64 |
 | Float32 validation losses and gradients with float64 | Every 64th pass | A score's error has a deviation of 5e-8; 1e-5 of the gradient's norm | Float64 until a check passes |
 

@@ -1,0 +1,84 @@
+# Cheaper products for a pretrained encoder
+
+## Problem
+
+Both MiniLM workloads should run at 1.5 times the rate of 0.4.0. Padding is already skipped, frozen weights get no gradient, and scorers cache the frozen layers.
+A *pass* below is one layer on one sample of 19 tokens, or 67 MFLOP, and a float64 pass counts twice.
+
+| Work of a step of `minilm.toml` | Thousand passes |
+| --- | --- |
+| Visits | 36 |
+| About 130 measured rules | 25 |
+| The draw | 9 |
+| Probes | 7 |
+| Scores | 5 |
+| Frozen layers that a scorer has not cached yet, in the first 20 steps; the held-out loss | 5 |
+
+That is 5.8 TFLOP. With all 32 virtual cores of a Zen 3 machine busy, a visit of 5.9 GFLOP takes 103 ms, of which the products with frozen weights are about four fifths. They thus run at about 70 GFLOP/s.
+The roofline is 2.6 s per step for the products alone and 3.2 s for whole passes; 0.4.0 took about 4.5 s. So 1.5 times its rate needs fewer or cheaper multiplications. **We found none that can be verified.**
+
+## Options for the products
+
+Milliseconds for a visit of 10 samples, and the error of its gradient relative to the norm.
+
+| Product | Zen 3, one core | Zen 3, all cores, three runs | Ice Lake | Error | Code |
+| --- | --- | --- | --- | --- | --- |
+| **Plain float32** | 68 | 105, 104, 101 | 59 | 4e-7 to 1e-6 | |
+| Winograd's inner product | | 110, 111, 108 | 8 to 31% more | 1.5 times that | `experiments/encoder_products.py` at cf89c0ed |
+| 16-bit integers | 49 | | 41 | 9e-4 | `experiments/encoder_precision.py` at a90cdf79 |
+| bfloat16 on oneDNN | No such instructions | | 233, emulated | 9e-3 | The same |
+
+### Lower precision
+
+The integer product scales each row and column to a norm at which no dot product can overflow 32 bits. It needs only AVX2, and is twice as fast as float32 with VNNI.
+**bfloat16 was not measured at speed,** because neither machine has AVX512-BF16 or AMX. Its error is ten times that of the integers.
+
+**Both fail on verification.** A rounding inside the network is discontinuous. Inputs that differ by 1e-7 round differently in one element of 4,000, which changes the next layer's inputs by 1e-5,
+and after three products two implementations are as far apart as either is from float32. So the independent checker cannot repeat the visit. An error of 1e-3 then changes a tenth of a visit's 8-bit levels,
+and by our estimate moves a protected score by 1e-6, five times its tolerance. We considered three ways around that:
+
+| Way | Why not |
+| --- | --- |
+| Wider tolerances for these entries | By our estimate, the checker could not confirm one verdict in 25. |
+| The checker takes the gradient from the product's kernels, and compares it with its own to 3e-3 | It is no longer independent, and a member on another processor still needs wide tolerances. |
+| Everything between the products in float64, so that roundings repeat | The other kernels then cost most of what the products save, and a split visit's trunk would need float64 too. |
+
+Integer visits would make a step about 1.15 times as fast, which does not justify any of these.
+
+### Winograd's inner product
+
+AMD processors have two adders beside their two FMA units. The identity `a*v + b*w = (a + w) * (b + v) - a*b - v*w`, applied to two of every three terms, occupies all four, so the bound is 1.5 times the plain rate.
+Its results differ only by rounding once rows and columns are scaled to one magnitude, and scaled runs of both workloads were valid with it.
+
+**A wrong measurement:** a microbenchmark on Zen 3 gave 56 GFLOP/s per core against 44 for the plain product, so we built it. Whole visits were then 6% slower.
+The plain product reaches about 70 there. In the microbenchmark, it alone allocated its output in each call, without the allocator's settings, so page faults are the likely cause.
+
+## Rules
+
+A measured rule costs one float32 pass over the probe. With 42 updates at steps 4, 10 and 16 of the workload's model, no sample had to be repeated in float64.
+
+| Quantity, in units of loss | Step 4 | Step 16 |
+| --- | --- | --- |
+| Median distance of the directional gain from the limit | 1.9e-4 | 1.1e-3 |
+| Largest difference between the measured and the directional gain | 1.1e-4 | 2.3e-4 |
+| The margin of a float32 pass | 5.6e-6 | 7.8e-6 |
+| The same margin for an integer pass; its actual error | 7.7e-3; 1e-5 | 6.7e-3; 7e-5 |
+
+So an integer pass could decide almost no rule within that margin, and the remainder is too large to skip the pass without a bound on it, which we did not find.
+Integer products of the differences from the parent's activations would be accurate enough. They need 88 MB of activations per probe, and save nothing on a protected node, which has one update per parent.
+
+A protected node [recomputes a new probe](sampled-probe-checks.md) in float64, which takes as long as 14 visits. In a benchmark, all nodes do that on the same cores in its first steps.
+A float32 comparison would take a quarter of the time, but miss a false loss below 1e-6, so the check stayed.
+
+## Smaller changes
+
+CPU time on a busy Ice Lake machine, old and new alternately.
+
+| Change | Effect | Outcome |
+| --- | --- | --- |
+| A softmax with one lane per query | Attention takes 2.6 instead of 3.1 ms of a 95 ms visit | Kept, and it is shorter |
+| The periodic comparison with eager execution uses 2 samples instead of 8 | 0.28 instead of 0.67 times a probe's float64 gradient | Kept |
+| A kernel for the adapters' products instead of NumPy | 5.4 ms for what took 2.5 to 5 | Dropped |
+| Large visits in chunks of 384 tokens | 282 against 285 ms | Dropped |
+| One cache of frozen layers per host | Calculated: 4% of the first 20 steps, and nothing later | Not built |
+| Caching the first adapted layer's frozen projections | Calculated: 3%, for four times the cache | Not built |
