@@ -12,8 +12,11 @@ from guildhall.ledger.etcd.membership import Membership
 from guildhall.ledger.etcd.transitions import ReplicaState
 from guildhall.ledger.training.leadership import LeaderStatus
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_steps
-from tests.support.docs import DocumentRunner
+from tests.support.docs import DocumentRunner, extract_code_blocks
 from tests.support.etcd_simulation import create_configuration
+from tests.support.waiting import wait_until
+
+PAGE = "docs/maintenance.md"
 
 
 def test_training_continues_on_other_replicas_and_another_worker(tmp_path):
@@ -29,7 +32,11 @@ def test_training_continues_on_other_replicas_and_another_worker(tmp_path):
         version = wait_for_steps(cluster, 2)
         first_step, api_pid = client.get_step(0), cluster.get_pid("api-0")
 
-        DocumentRunner("docs/maintenance.md", tmp_path).run_section("On a local cluster")
+        # Each command gets its own timeout.
+        (script,) = extract_code_blocks(PAGE)["On a local cluster"]
+        for line in script.splitlines():
+            result = DocumentRunner(PAGE, tmp_path).run_script(line)
+            assert result.returncode == 0, result.stdout + result.stderr
 
         cluster = LocalCluster(cluster.directory)
         assert cluster.get_pid("api-0") not in (None, api_pid)
@@ -37,10 +44,11 @@ def test_training_continues_on_other_replicas_and_another_worker(tmp_path):
         # Only the two new replicas are left.
         cluster.kill_process("ledger-2")
         last_version = wait_for_steps(cluster, 2)
+        wait_until(lambda: client.get_step(wait_for_steps(cluster, 1) - 1).applied_count == 1)
+        assert last_version > version
         health = client.get_health()
         assert [replica.name for replica in health.replicas] == ["ledger-2", "ledger-3", "ledger-4"]
         assert [worker.name for worker in health.workers] == ["worker-1"]
-        assert client.get_step(last_version - 1).applied_count == 1
         assert client.get_step(0) == first_step
         assert all(client.download_weights(old_version) for old_version in range(version + 1))
 

@@ -7,11 +7,11 @@ from collections.abc import Callable, Mapping
 from msgspec.structs import replace
 
 from guildhall.cluster.readiness import Readiness, fetch_readiness
-from guildhall.cluster.stop_check import REJOIN_TIMEOUT
 from guildhall.config import ServiceConfig
 from guildhall.config.cluster import ADOPTED_VERSION, ClusterConfiguration
 from guildhall.errors import ConflictError, UnavailableError
 from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.etcd.client import DEADLINE_FACTOR
 from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
 from guildhall.ledger.etcd.membership import Membership, read_membership
 from guildhall.ledger.etcd.transitions import (
@@ -28,7 +28,8 @@ from guildhall.transport.tls import create_tls_context
 
 POLL_INTERVAL_SECONDS = 0.2
 # In units of Topology.failure_timeout_seconds. It exceeds the restart of a replica, and a worker's warm-up.
-BLOCKED_TIMEOUT = 60
+BLOCKED_TIMEOUT = 180
+REFUSAL_TIMEOUT = 20
 # A reason is reported once it has lasted this long.
 REPORT_DELAY_SECONDS = 3.0
 # Lets the agents of a removed worker connect to their new second worker, before the next one is removed.
@@ -93,6 +94,7 @@ async def apply_configuration(
     """
     timeout_seconds = config.topology.failure_timeout_seconds
     blocked_time, reported_reason = time.monotonic(), None
+    refusal_time = blocked_time
     async with LedgerClient(config.topology, config.tls) as ledger:
         while True:
             try:
@@ -106,7 +108,7 @@ async def apply_configuration(
                     report(f"Version {successor.version}: {describe_transition(current, successor)}.")
                     if len(successor.workers) < len(current.workers) > len(desired.workers) + 1:
                         await asyncio.sleep(WORKER_REMOVAL_INTERVAL_SECONDS)
-                    blocked_time = time.monotonic()
+                    blocked_time = refusal_time = time.monotonic()
                     continue
                 blocked = successor
             except UnavailableError as error:
@@ -114,11 +116,13 @@ async def apply_configuration(
             blocked_seconds = time.monotonic() - blocked_time
             if blocked_seconds > REPORT_DELAY_SECONDS and blocked.reason != reported_reason:
                 report(f"Waiting: {(reported_reason := blocked.reason)}.")
+            # An overloaded replica misses single requests, so only an unbroken series of refusals counts.
+            if blocked.is_copying or not blocked.is_refusal:
+                refusal_time = time.monotonic()
+            is_refused = time.monotonic() - refusal_time > REFUSAL_TIMEOUT * timeout_seconds
             if blocked.is_copying:
                 blocked_time = max(blocked_time, time.monotonic() - 2 * REPORT_DELAY_SECONDS)
-            elif blocked_seconds > timeout_seconds * (
-                REJOIN_TIMEOUT if blocked.is_refusal else BLOCKED_TIMEOUT
-            ):
+            elif is_refused or blocked_seconds > BLOCKED_TIMEOUT * timeout_seconds:
                 raise ConflictError(f"the change cannot continue: {blocked.reason}")
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
@@ -183,7 +187,8 @@ async def _fetch_membership(
         problems = ", ".join(f"{name} ({state.problem})" for name, state in readiness.items())
         raise UnavailableError(f"the ledger is not serving: {problems}")
     async with create_session(create_tls_context(config.tls, is_server=False)) as session:
-        gateway = Gateway(session, get_client_url(serving_voters[0]), config.topology.failure_timeout_seconds)
+        timeout_seconds = DEADLINE_FACTOR * config.topology.failure_timeout_seconds
+        gateway = Gateway(session, get_client_url(serving_voters[0]), timeout_seconds)
         membership, _ = await read_membership(gateway)
     return membership
 

@@ -245,7 +245,9 @@ class WorkerServer:
         if previous_link not in (None, connection):
             cast(Connection, previous_link).close("superseded by another connection")
         self._perform_actions(actions)
-        self._loading = self._loading or asyncio.create_task(self._load_assets(message.control))
+        # A removal can make this worker the next coordinator. Assets that are loaded already cost nothing.
+        if self._loading is None or self._loading.done():
+            self._loading = asyncio.create_task(self._load_assets(message.control))
 
     async def _load_assets(self, control: ControlState) -> None:
         endpoint = self._config.endpoint

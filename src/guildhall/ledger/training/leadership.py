@@ -38,8 +38,6 @@ class LeaderStatus(Struct, frozen=True):
     """What the leader publishes with each heartbeat."""
 
     live_workers: tuple[str, ...] = ()
-    # Of those, the ones that do not train yet, although others do.
-    warming_workers: tuple[str, ...] = ()
     agent_count: int = 0
     # Unlike agent_count, this omits a node without data, and one that stopped answering.
     ready_member_count: int = 0
@@ -51,6 +49,8 @@ class LeaderStatus(Struct, frozen=True):
     # See SlowPeerDetector. These workers are not in live_workers.
     slow_workers: tuple[str, ...] = ()
     delay_seconds: float = 0.0
+    # The live workers that do not train yet, although others do.
+    warming_workers: tuple[str, ...] = ()
 
     def is_worker_ready(self, name: str) -> bool:
         return name in self.live_workers and name not in self.warming_workers
