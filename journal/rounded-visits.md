@@ -51,6 +51,7 @@ They move an update by 2e-5 to 4e-5 of its norm on average and by up to 1.5e-4, 
 | **Accept either level within float32 error of a boundary** | That concerns about 50 of 50,000 elements. The remaining error is that of float32, at most 4e-6. |
 
 The model check selects, element by element, the other levels that reduce its residual. A score, gain or measurement must be within its unchanged tolerance of a value between the two extreme selections.
+The effect of a level is computed from the slope at the updated model. We first used the slope at the parent, which rejected a correct score in a run with six members, whose updates are large.
 The margin is 2^-18 of a block's largest element. With 2^-19, a trained model still had 8e-5 unexplained differences per visit that were large enough to matter, and with 2^-18 it had 3e-7.
 `entry verify` rounds three times, with the boundaries shifted either way. If its verdict differs from the entry's, it tries the roundings that are extreme for each rule.
 The simulator's backend computes in float64 between float32 tensors, so its reference finds the exact levels.

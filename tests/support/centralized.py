@@ -44,7 +44,10 @@ class CentralizedBaseline:
     def __init__(self, reference, weights, batch, sample_weights=()):
         factors = np.full(len(batch), sample_weights or 1 / len(batch))
         self._compute_loss = lambda update: reference.compute_losses(weights + update, batch) @ factors
-        self.gradient = reference.compute_gradient(weights, batch, factors)
+        self.compute_gradient_after = lambda update: reference.compute_gradient(
+            weights + update, batch, factors
+        )
+        self.gradient = self.compute_gradient_after(0)
 
     def measure_gain(self, update):
         return self._compute_loss(0) - self._compute_loss(update)
@@ -80,12 +83,14 @@ def find_rejecting_rule(reference, weights, update, rules, probes):
     return None
 
 
-def measure_rule_excess(reference, weights, update, probes, alternatives, rule):
-    """Return the excess over the rule's limit, or 0 if alternatives can reach the limit."""
+def measure_rule_excess(reference, weights, update, probes, alternatives, rule, is_applied=None):
+    """Return the excess over the rule's limit. If it contradicts is_applied, alternatives may reduce it."""
     get_probe = functools.cache(lambda skill: CentralizedBaseline(reference, weights, probes[skill]))
     # ExcludeTask and MaxTotalSkillGain raise an exception, because their inputs are unknown here.
     excess, _ = measure_excess(rule, update, get_probe, task_names=None, skill_totals=None)
-    return alternatives.reduce_excess(excess, rule, update, get_probe)
+    return (
+        alternatives.reduce_excess(excess, rule, update, get_probe) if (excess > 0) == is_applied else excess
+    )
 
 
 def compute_relative_error(actual, expected):

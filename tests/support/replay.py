@@ -123,7 +123,7 @@ class RecordedRun:
             assert error < STEP_TOLERANCE * np.linalg.norm(expected_change), f"step={step.step}"
             optimizer.record_step(step.step, change, *compute_moment_factors(model, record, rows))
 
-    def _compute_score(self, step, update):
+    def _create_score_baselines(self, step):
         """Every step must have drawn the whole pool. A sampled score uses the step's recorded subset."""
         reference, weights, record = self.reference, self.weights[step], self._records[step + 1]
         samples = select_samples(self.validation_set, record.validation_draw)
@@ -133,7 +133,7 @@ class RecordedRun:
             subset = CentralizedBaseline(
                 reference, weights, samples[np.array(rows.indexes)], rows.sample_weights
             )
-        return compute_score(update, CentralizedBaseline(reference, weights, samples), subset)
+        return CentralizedBaseline(reference, weights, samples), subset
 
     def _verify_entry(self, step, entry, optimizer):
         """Return the entry's contribution to the next model version."""
@@ -164,12 +164,13 @@ class RecordedRun:
             measure_rule_excess, reference, weights, update, self._probes, alternatives
         )
         if entry.status == "vetoed":
-            assert measure(rules[entry.rule_index]) >= 0, entry
+            assert measure(rules[entry.rule_index], is_applied=False) >= 0, entry
             assert entry.score == 0, entry
             return 0
-        assert all(measure(rule) <= 0 for rule in rules), entry
+        assert all(measure(rule, is_applied=True) <= 0 for rule in rules), entry
         self._alternatives.append(alternatives)
-        expected_score = self._compute_score(step.step, update)
+        baselines = self._create_score_baselines(step.step)
+        expected_score = compute_score(update, *baselines)
         assert entry.status == "applied", entry
         if entry.path[0].is_protected:
             samples = select_samples(self.validation_set, self._records[step.step + 1].validation_draw)
@@ -185,10 +186,7 @@ class RecordedRun:
             )
             return update
         if abs(error := entry.score * 1e-9 - expected_score) > SCORE_TOLERANCE:
-            samples = select_samples(self.validation_set, record.validation_draw)
-            error = alternatives.reduce_error(
-                error, -CentralizedBaseline(reference, weights, samples).gradient
-            )
+            error = alternatives.reduce_gain_error(error, update, *baselines)
         assert abs(error) <= SCORE_TOLERANCE, entry
         return update
 

@@ -15,7 +15,8 @@ from guildhall.testing.checks.reference_rounding import (
     round_weights,
     subtract_alternatives,
 )
-from tests.support.centralized import CentralizedModel, compute_relative_error
+from guildhall.testing.checks.reference_training import compute_score
+from tests.support.centralized import CentralizedBaseline, CentralizedModel, compute_relative_error
 from tests.support.masked_tokens import MASKED_SPEC
 from tests.support.models import create_padded_batch, create_small_spec, create_variant_spec
 
@@ -65,3 +66,21 @@ def test_alternatives_explain_only_what_their_levels_can():
     assert [alternatives.reduce_error(x, np.array([2, 9, 1])) for x in (0.5, 1.5, -1)] == [0, 0.5, -0.75]
     for residual, expected in ([1.25, 1, 0.25], [0, 1, 0.25]), ([0.5, 0, -1], [0, 0, -0.75]):
         assert subtract_alternatives(np.array(residual), [other, alternatives]).tolist() == expected
+
+
+@pytest.mark.parametrize("has_subset", [False, True])
+def test_other_level_explains_the_score_of_a_large_update(has_subset):
+    model = build_model(SPECS["tied_across_cut"])
+    reference, weights = CentralizedModel(model), np.float64(model.initial_weights)
+    loss, subset = (
+        CentralizedBaseline(reference, weights, create_padded_batch(model.spec, x, 4)) for x in (1, 2)
+    )
+    subset = subset if has_subset else None
+    update = np.random.default_rng(0).normal(0, 0.3, len(weights))
+    index = np.argmax(np.abs(loss.compute_gradient_after(update) - loss.gradient))
+    other_update = update + 1e-5 * (np.arange(len(update)) == index)
+    error = compute_score(other_update, loss, subset) - compute_score(update, loss, subset)
+    alternatives = Alternatives(np.array([index]), np.array([1e-5]))
+
+    assert abs(alternatives.reduce_gain_error(error, update, loss, subset)) < 1e-3 * abs(error)
+    assert abs(alternatives.reduce_gain_error(2 * error, update, loss, subset)) > 0.5 * abs(error)

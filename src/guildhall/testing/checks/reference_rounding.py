@@ -6,7 +6,7 @@ correctly have either level, so the checks accept both for it, and for no other 
 
 import hashlib
 from collections.abc import Callable, Iterable, Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,6 +24,11 @@ SHARE_ABSOLUTE_MARGIN = 8e-6
 MAX_SHARE_UNITS = 4095
 
 
+class SmoothBaseline(Baseline, Protocol):
+    def compute_gradient_after(self, update: Vector64) -> Vector64:
+        """Return the loss's gradient at the parent model plus update."""
+
+
 class Alternatives(NamedTuple):
     """The elements of a vector that are on a rounding boundary, and by how much their other level differs."""
 
@@ -35,13 +40,27 @@ class Alternatives(NamedTuple):
         terms = direction[self.indexes] * self.differences
         return error - float(np.clip(error, terms[terms < 0].sum(), terms[terms > 0].sum()))
 
+    def reduce_gain_error(
+        self, error: float, update: Vector64, loss: SmoothBaseline, subset: SmoothBaseline | None = None
+    ) -> float:
+        """Like reduce_error, for compute_score(update, loss, subset), whose slope changes along update."""
+        if subset:
+            slope = subset.gradient - subset.compute_gradient_after(update) - loss.gradient
+        else:
+            slope = -loss.compute_gradient_after(update)
+        # If the update was clipped, another level also changes the factor of all its elements.
+        clipped_slope = slope - update * (slope @ update) / (update @ update or 1)
+        return min(self.reduce_error(error, slope), self.reduce_error(error, clipped_slope), key=abs)
+
     def reduce_excess(
-        self, excess: float, rule: Rule, update: Vector64, get_probe: Callable[[str], Baseline]
+        self, excess: float, rule: Rule, update: Vector64, get_probe: Callable[[str], SmoothBaseline]
     ) -> float:
         """Like reduce_error, for a result of measure_excess."""
         if isinstance(rule, SkillRule):
-            gradient = get_probe(rule.skill).gradient
-            return self.reduce_error(excess, -gradient if isinstance(rule, MaxSkillLoss) else gradient)
+            probe, sign = get_probe(rule.skill), -1 if isinstance(rule, MaxSkillLoss) else 1
+            # The excess is that of either the directional or the measured gain.
+            directional = self.reduce_error(-sign * excess, -probe.gradient)
+            return -sign * min(directional, self.reduce_gain_error(-sign * excess, update, probe), key=abs)
         if isinstance(rule, MaxUpdateNorm):
             return self.reduce_error(excess, -update / (np.linalg.norm(update) or 1))
         return excess
