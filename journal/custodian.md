@@ -42,7 +42,15 @@ With 400 members it was 63 ms with threads, and 32 ms with processes.
 
 ## Measurements
 
+The 16-bit shares, their kernels and the new protocol landed together, still with threads, so their gains were not measured apart. Three alternating pairs of 10 s, with 72 protected members on fiber links and two workers,
+on 4 cores of a loaded machine. All were valid, with 34 to 36 applied updates per step.
 
+| | Steps per second | CPU seconds per step: agents | Workers | Custodians |
+| --- | --- | --- | --- | --- |
+| Before | 1.4, 1.6, 1.8 | 0.83, 0.77, 0.64 | 0.54, 0.51, 0.43 | 0.22, 0.20, 0.17 |
+| After | 1.9, 2.2, 1.5 | 0.66, 0.52, 0.75 | 0.41, 0.34, 0.47 | 0.12, 0.10, 0.14 |
+
+The last pair is the wrong way round in its rate, and the machine's load varied by as much, so only the custodian's gain is certain.
 
 A share that arrives alone reads all directions from memory and wakes a process. Workers now keep shares until they have about a million elements. With 72 members on 4 loaded cores, relative to the agents' CPU time in the same run,
 the custodian's fell from 0.225, 0.231 and 0.248 to 0.204, 0.197 and 0.199, and the workers' from 0.529, 0.500 and 0.523 to 0.492, 0.494 and 0.505.
@@ -50,6 +58,7 @@ the custodian's fell from 0.225, 0.231 and 0.248 to 0.204, 0.197 and 0.199, and 
 ## Failover
 
 The step after a failure had already been planned with the failed process, and its visits were useless. A worker that knows of the failure now skips them. In the simulator, with steps of 0.68 s, that shortened the longest gap between complete steps
-from 2.55 to 1.51 s after a crash, and from 3.29 to 2.67 s after a pause or a partition. On a cluster of 24 members with steps of 0.39 s, two faults of each kind gave at most 0.99 s for a crash, 1.78 s for a pause and 2.05 s for a partition.
+from 2.13 to 1.51 s after a crash, and from 3.29 to 2.67 s after a pause or a partition. On a cluster of 24 members with steps of 0.39 s, two faults of each kind gave at most 0.99 s for a crash, 1.78 s for a pause and 2.05 s for a partition.
+Those runs were invalid. A repetition of one failed only the check of the validation draw's size, which then had a bug.
 
 The worst case is two steps and about 1.3 s: the step in progress is lost, because a share that a standby could open too might enter two sums. So the target of 2 s plus one step holds only for steps of up to 0.7 s.
