@@ -82,9 +82,11 @@ Version 1 fixes only the voters' names. The procedure of 0.4.0, new files and a 
 | A replica may adopt any later version that a peer shows. | By analysis: a disk from before a restore has a higher version, and would stay in the others' memory. | Only versions of its own ledger are kept. Others are followed while most peers have them. |
 | `cluster change` should update the agents' files. | An agent reloads a changed file: 18 of 20 members missed a step. | Only the files of stopped agents change. |
 | A restarted worker is back once it is warm. | After repeated restarts, the leader's backoff kept it out for some more seconds, while the next process stopped. | `host restart` waits for that too. |
+| A worker can decide once whether it preloads the assets. | After two removals, the coordinator had none. The gap was 1.85 to 2.48 s in three runs. | It decides in each epoch: 1.11 s in one run. |
 
 ## Evidence
 
+The guard's simulation passed 300 seeds, with 1,199 completed changes, 545 recoveries under joint voters, and 1,574 attempts to give a replica an old or empty disk.
 Planted bugs, and the seeds of the guard's simulation that report them:
 
 | Bug | Result |
@@ -95,3 +97,26 @@ Planted bugs, and the seeds of the guard's simulation that report them:
 | A new replica counts as damaged | No recovery in 2 of 19. |
 
 The product's simulator changes the step stores and workers. Two tests there remove the version from the commit, and the wait for the data.
+
+`python -m experiments.maintenance workloads/maintenance.toml DIRECTORY` runs every procedure under traffic. All processes shared four cores of a busy machine, and etcd was 3.4.23; 3.5 was not run.
+No run had a failed request or a violation. These are the longest commit gaps in seconds:
+
+| Procedure | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Add a worker; move one | 0.66; 1.03 | 1.33; 1.48 | 0.95; 1.69 |
+| Remove a worker, before the fix above | 1.85 | **2.35** | **2.48** |
+| Add or remove an orchestrator and an API server | 0.86 | 0.71 | 0.78 |
+| Move a replica | 0.53 | 1.38 | 1.78 |
+| From 3 replicas to 5; back | 1.74; 0.51 | 1.00; **11.12** | 1.55; 0.45 |
+| Replace a dead replica | 0.51 | 1.13 | 0.65 |
+| Restart everything in turn, with 5 replicas; with 3 | 1.49; 1.10 | **6.25; 2.38** | 1.79; 1.34 |
+
+In run 1, a packet filter dropped all traffic of the dead replica, and the agents' files still changed. The two longest gaps of run 2 came from
+[another bug](bug-idle-worker-displaces-working-one.md), which run 3 no longer had. An earlier run with 50 members saturated the cores, had that bug too, and reached 7.0 s.
+
+With `--fault-rounds 14`, 14 changes each had a kill, a pause, an empty or old disk, a kill of all replicas, an interruption or an undo after a random version.
+Each removed replica was then started again, the former voters on the disks that they had as voters, and none served. A kill of all replicas stopped commits for 8 and 12 s. 11 of 34,973 requests failed, all during faults that permit an outage.
+Of the checks on 54,089 operations, only that of the validation draw's size failed. Its bound was outdated then, and the run was not verified again after its correction.
+
+A running cluster of 0.4.0 was upgraded, grown to five replicas, shrunk to one old and two new ones, and restarted in turn. Its audit extends the earlier export.
+A backup of it was then restored, and a replica moved again.

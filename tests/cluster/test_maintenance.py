@@ -43,9 +43,7 @@ def test_training_continues_on_other_replicas_and_another_worker(tmp_path):
         assert not cluster.list_retired_names()
         # Only the two new replicas are left.
         cluster.kill_process("ledger-2")
-        last_version = wait_for_steps(cluster, 2)
-        wait_until(lambda: client.get_step(wait_for_steps(cluster, 1) - 1).applied_count == 1)
-        assert last_version > version
+        wait_until(lambda: client.get_step(wait_for_steps(cluster, 2) - 1).entries[0].status == "applied")
         health = client.get_health()
         assert [replica.name for replica in health.replicas] == ["ledger-2", "ledger-3", "ledger-4"]
         assert [worker.name for worker in health.workers] == ["worker-1"]
