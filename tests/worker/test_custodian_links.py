@@ -11,7 +11,9 @@ from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.worker import custodian_links as links
 
 SESSION_KEY = SessionKey(b"key", b"signature")
+TOPOLOGY = SimpleNamespace(round_trip_seconds=0.0)
 CONFIG = SimpleNamespace(
+    topology=TOPOLOGY,
     tls=TlsConfig(ca_file=Path(), certificate_file=Path(), key_file=Path()),
     custodian=CustodianAddresses(ca_file=Path(), endpoints=(Endpoint(name="custodian-0", host="", port=1),)),
 )
@@ -45,7 +47,9 @@ def test_custodian_with_an_invalid_answer_stays_unused_although_it_answers_polls
 
 
 def test_random_rows_are_secret_and_change_only_after_several_steps():
-    first, second = (links.CustodianLinks(SimpleNamespace(custodian=None), print) for _ in range(2))
+    first, second = (
+        links.CustodianLinks(SimpleNamespace(topology=TOPOLOGY, custodian=None), print) for _ in range(2)
+    )
     seeds = [first.get_random_seed(step) for step in range(2 * links.STEPS_PER_RANDOM_SEED)]
 
     assert len({*seeds, second.get_random_seed(0)}) == 3
