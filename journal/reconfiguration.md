@@ -80,6 +80,7 @@ Version 1 fixes only the voters' names. The procedure of 0.4.0, new files and a 
 | A new replica's empty disk can count as damaged. | The simulation does not recover in 2 of 19 seeds. | The `new-replica` file. |
 | A new voter can add its own member first, as a restarting one does. | Two replicas commit that are a majority of neither set, in 1 of 120 seeds. | The order in 2. |
 | A replica may adopt any later version that a peer shows. | By analysis: a disk from before a restore has a higher version, and would stay in the others' memory. | Only versions of its own ledger are kept. Others are followed while most peers have them. |
+| Only a stored version tells which ledger a replica belongs to. | A restored ledger stopped before it had stored version 1, and one disk of the previous ledger then blocked its recovery. | A replica also takes the ledger's ID from its own log. |
 | `cluster change` should update the agents' files. | An agent reloads a changed file: 18 of 20 members missed a step. | Only the files of stopped agents change. |
 | A restarted worker is back once it is warm. | After repeated restarts, the leader's backoff kept it out for some more seconds, while the next process stopped. | `host restart` waits for that too. |
 | A worker can decide once whether it preloads the assets. | After two removals, the coordinator had none. The gap was 1.85 to 2.48 s in three runs. | It decides in each epoch: 1.11 s in one run. |

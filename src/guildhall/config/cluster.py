@@ -22,7 +22,7 @@ def get_majority_size(names: Collection[str]) -> int:
 
 
 class ClusterConfiguration(Struct, frozen=True, kw_only=True):
-    # Version 0 is a process's own file, and belongs to no ledger. Versions of two ledgers are not comparable.
+    # Version 0 is a process's own file, whose ledger may be unknown. Two ledgers' versions are unrelated.
     version: int = 0
     ledger_id: int | None = None
     # All of these receive steps. One that is in neither set of voters only copies.

@@ -5,7 +5,7 @@ from guildhall.config import Endpoint
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import InvalidInputError
 from guildhall.ledger.etcd import transitions
-from guildhall.ledger.etcd.generations import LogPosition, get_first_term
+from guildhall.ledger.etcd.generations import LogPosition, get_first_term, split_cluster_id
 from guildhall.ledger.etcd.guard import Guard, Inspect
 from guildhall.ledger.etcd.membership import Membership
 from guildhall.ledger.etcd.messages import ConfirmRound, GetStatus, Report, RoundId
@@ -151,3 +151,22 @@ def test_simulation_detects_a_change_of_several_voters_at_once(monkeypatch):
     monkeypatch.setattr(transitions, "_check_remaining_voters", lambda *_: None)
     with pytest.raises(AssertionError, match="a minority of the replicas committed"):
         run_seeds(range(100))
+
+
+@pytest.mark.parametrize("coordinator_name", "ab")
+def test_ledger_that_has_stored_no_configuration_recovers_beside_a_disk_of_another(coordinator_name):
+    foreign = replace(create_version("abc"), ledger_id=8)
+    reports = {"a": Report(LogPosition(get_first_term(2), 9, 8)), "b": SHORT, "c": LONG}
+    guards = {
+        name: Guard(create_topology(3), name, name, 2, foreign if name == "a" else None) for name in "abc"
+    }
+    coordinator = guards[coordinator_name]
+    for _ in range(100):
+        for name, guard in guards.items():
+            request = coordinator.get_request(name)
+            coordinator.handle_response(name, request, guard.handle_request(request))
+            if isinstance(guard.task, Inspect):
+                guard.handle_report(reports[name])
+        coordinator.advance_time(0.1)
+    assert split_cluster_id(guards["c"].task.cluster_id)[0] == 7
+    assert guards["c"].task.seeded_replicas

@@ -18,6 +18,8 @@ import zlib
 from collections import Counter
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from guildhall.config import ReplicaEndpoint, Topology
 from guildhall.config.cluster import ClusterConfiguration, get_majority_size
 from guildhall.errors import InvalidInputError
@@ -196,6 +198,9 @@ class Guard:
         self._report: Report | None = report
         if report.position:
             self._promised_generation = max(self._promised_generation, report.position.generation)
+        if report.position and report.position.generation and self.own_configuration.ledger_id is None:
+            # Otherwise one disk of another ledger would outnumber the replicas that have stored no version.
+            self.handle_configuration(replace(self.own_configuration, ledger_id=report.position.ledger_id))
 
     def handle_registration(self, cluster_id: int, member_id: int | None) -> None:
         """member_id is None if the configuration lists this replica, but not among its voters."""
@@ -302,7 +307,7 @@ class Guard:
         """
         others = (status for name, status in self._statuses.items() if name != self.replica.name)
         candidates = [self.own_configuration, *(status.configuration for status in others)]
-        counts = Counter(candidate.ledger_id for candidate in candidates if candidate.version)
+        counts = Counter(candidate.ledger_id for candidate in candidates if candidate.ledger_id is not None)
         ledger_id = max(counts, key=counts.__getitem__, default=None)
         candidates = [candidate for candidate in candidates if candidate.ledger_id == ledger_id]
         self._configuration = max(candidates, key=lambda each: each.version).merge_topology(self._topology)
