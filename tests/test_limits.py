@@ -86,4 +86,4 @@ def test_lack_of_memory_is_not_reported_as_an_invalid_parquet_file(tmp_path, mon
 def test_replica_refuses_an_address_space_that_etcd_does_not_fit(monkeypatch):
     monkeypatch.setattr("resource.getrlimit", lambda _: (8 << 30, 8 << 30))
     with pytest.raises(UnavailableError, match=r"12 GiB.*8\.0 GiB.*ulimit -v"):
-        EtcdSupervisor(Mock())
+        EtcdSupervisor(Mock(), Mock())

@@ -1,7 +1,7 @@
 """Requests that were authenticated at one view, and whose changes are appended one after the other."""
 
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -36,7 +36,8 @@ def create_examples(spec, text):
 
 async def create_contexts(role, member_id=None):
     """Return the contexts of two concurrent requests with different tokens."""
-    ledger = SimpleNamespace(metadata=MemoryLedger().metadata, replicas=MemoryAssets())
+    memory = MemoryLedger()
+    ledger = SimpleNamespace(metadata=memory.metadata, store=memory.store, replicas=MemoryAssets())
     spec = (await ledger.metadata.read_view()).control.manifest.model
     sha256 = await ledger.replicas.put_asset(
         encode_batch(encode_examples(spec, create_examples(spec, "old")))
@@ -45,7 +46,7 @@ async def create_contexts(role, member_id=None):
     for change in (ValidationSetReplaced(sha256), *callers):
         await ledger.metadata.append_change(change)
     services = SimpleNamespace(
-        ledger=ledger, agent_authority=Authority.create("agents"), tokenizers=LoadingCache(1)
+        ledger=ledger, agent_authority=Authority.create("agents"), tokenizers=LoadingCache(1), tracker=Mock()
     )
     view = await ledger.metadata.read_view()
     return [RequestContext(services, caller, view) for caller in callers]

@@ -24,6 +24,7 @@ from guildhall.accounting.profiles import (
 from guildhall.accounting.records import Head
 from guildhall.api.entries import _describe_chunk
 from guildhall.errors import IntegrityError
+from guildhall.formats.entries import Codec
 from guildhall.ledger.signed_checkpoints import decode_tree, encode_tree
 from guildhall.proofs.checkpoints import CheckpointBody, SignedCheckpoint
 from guildhall.proofs.entry_digests import ROW_DTYPE, EntryDigests, encode_rows
@@ -94,6 +95,7 @@ def test_listed_entries_have_the_rows_of_the_stored_ones():
     choices = {
         "status": list(Status),
         "reason": list(Reason),
+        "codec": list(Codec),
         "sample_count": [0, 8, 65535],
         "period_exponent": [0, 8],
         "measurement": [0.0, -0.0, 0.1, np.inf, np.nan],
