@@ -16,3 +16,6 @@ A [later search](bug-reads-wait-for-faulty-member.md) found a race in the read p
 ## Choice
 
 The seeds stay in one process, and the timeout for a hung test is 1,200 s. A test cluster gets four cores instead of three. The fault test is unchanged.
+
+Two partition tests later failed in the suite's first minutes, at a load of about 100, when eight clusters started together with an empty code cache.
+The command and integration tests now run first, so the fault tests start at different times, with compiled code.

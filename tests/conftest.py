@@ -9,17 +9,18 @@ from hypothesis import settings
 from guildhall.system.runtime import exit_with_parent, limit_thread_counts
 
 UNCAPTURED_STDERR_KEY = pytest.StashKey[int]()
-# In descending order of the time for which they occupy one xdist worker.
+# In descending order of the time for which they occupy one xdist worker. The exceptions before faults/ fill
+# the code cache and stagger the workers, so that no fault test runs while every cluster compiles.
 SLOW_PATHS = (
     "testing/simulator/test_run.py",
+    "cli/",
+    "integration/",
     "faults/",
     "testing/",
     "ledger/etcd/",
     "e2e/",
     "examples/",
     "cluster/",
-    "cli/",
-    "integration/",
     "api/",
 )
 # The tests in these directories share no fixtures, so those of one file may run on different workers.
