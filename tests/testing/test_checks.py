@@ -31,7 +31,7 @@ from guildhall.testing.recording.history import FaultRecord, Request
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.recording.runner import record_local_run
 from guildhall.testing.results.verification import HISTORY_CHECKS
-from guildhall.testing.workload.spec import RuleMix, Stragglers, Traffic
+from guildhall.testing.workload.spec import Fault, RuleMix, Stragglers, Traffic
 from tests.support.member_keys import create_signed_edit
 from tests.support.scenarios import REVENUE_CENTS, create_test_workload
 from tests.support.tampering import TamperedRun
@@ -516,6 +516,26 @@ def test_only_a_distant_member_may_have_a_period(run_directory):
     assert list_shortfalls_of_first_member(load_with_period(run_directory, 0.049)) == [
         "member_id=member-000 has period=4 at round_trip_seconds=0.049"
     ]
+
+
+@pytest.mark.parametrize(
+    ("fault_kind", "delay_seconds", "is_excused"),
+    [("partition", 0.03, True), ("partition", 0.02, False), ("pause", 0.03, False)],
+)
+def test_only_the_measured_delay_of_a_proxy_excuses_a_period(
+    run_directory, fault_kind, delay_seconds, is_excused
+):
+    evidence = load_with_period(run_directory, 0.0)
+    operations = [
+        replace(
+            operation, scheduled_time=operation.scheduled_time and operation.invocation_time - delay_seconds
+        )
+        for operation in evidence.operations
+    ]
+    workload = replace(evidence.workload, faults=(Fault(kind=fault_kind, role="api"),))
+    evidence = dataclasses.replace(evidence, workload=workload, operations=operations)
+
+    assert (list_shortfalls_of_first_member(evidence) == []) == is_excused
 
 
 def test_transfer_of_a_rounded_visit_excuses_no_period(run_directory):

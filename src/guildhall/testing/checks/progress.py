@@ -1,6 +1,8 @@
 """Conditions beyond safety for a valid run: healthy members take part, and the model learns."""
 
 import math
+import statistics
+from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
@@ -117,7 +119,23 @@ class Participation:
             return math.inf
         element_bytes = SHARE_BYTES if cohort.is_protected else CODEC_BYTES[workload.policy.visit_codec]
         byte_count = element_bytes * self._evidence.ledger.creation.manifest.parameter_count
-        return AgentLink(workload, member_id, node_id="").compute_mean_delay(byte_count)
+        link_seconds = AgentLink(workload, member_id, node_id="").compute_mean_delay(byte_count)
+        return link_seconds + 2 * self._measure_proxy_delay()
+
+    def _measure_proxy_delay(self) -> float:
+        """Return the longest delay that the partitions' proxies sustained for a second, in each direction.
+
+        They share the event loop of the traffic, so they are as late as its first attempts.
+        """
+        if not self._evidence.workload.has_partitions:
+            return 0.0
+        delays: defaultdict[int, dict[int, float]] = defaultdict(dict)
+        for operation in sorted(self._evidence.operations, key=lambda operation: operation.invocation_time):
+            if start_time := operation.scheduled_time:
+                delays[int(start_time)].setdefault(
+                    operation.request_id, operation.invocation_time - start_time
+                )
+        return max((statistics.median_low(second.values()) for second in delays.values()), default=0.0)
 
     def _compute_fractions(self, rows: slice | Mask, axis: int) -> NDArray[np.float64]:
         """Return the fraction of healthy, due entries that are applied or vetoed, along axis."""

@@ -32,7 +32,7 @@ logger = logging.getLogger(__name__)
 def record_local_run(workload: Workload, output: RunDirectory, scenario: Scenario = run_schedule) -> None:
     """Run scenario on a temporary cluster. No process or cluster data remains, whatever the outcome."""
     spec = create_cluster_spec(workload)
-    has_partitions = any(fault.kind.startswith("partition") for fault in workload.faults)
+    has_partitions = workload.has_partitions
 
     async def run_cluster(cluster: LocalCluster) -> None:
         network = ProxyNetwork(cluster)

@@ -227,6 +227,10 @@ class Workload(Settings, frozen=True, kw_only=True):
         if len(set(names)) < len(names):
             raise ValueError(f"cohort names must be distinct; received {names}")
 
+    @property
+    def has_partitions(self) -> bool:
+        return any(fault.kind.startswith("partition") for fault in self.faults)
+
     def get_member_cohorts(self) -> dict[str, Cohort]:
         """Return each member's cohort by member_id, in admission order."""
         return {
