@@ -63,5 +63,5 @@ Arithmetic alone would allow 19 steps/s, and all work on fully busy cores 7.8. T
 overhead around the arithmetic would have to halve. Correctness work in this release added about 0.3 seconds, and the larger early
 subset as much again.
 
-With AVX2, the [alternating runs](../docs/performance.md#one-machine) show the same trade. Workers fell from 1.9 to 1.4 seconds, and scorers, which now also
+With AVX2, the [alternating runs](measurements-0.3.md#one-machine) show the same trade. Workers fell from 1.9 to 1.4 seconds, and scorers, which now also
 evaluate rules, rose from 0.8 to 2.1 with sampled scoring and from 9.3 to 11.1 with direct scoring. Direct scoring had no idle cores to gain, so it is 10% slower per step.

@@ -139,3 +139,98 @@ That is 5.8, 6.6 and 7.9 times Flower's scored updates per second, and includes 
 **The first protected run used 1.05 cores in the custodian,** although it has a thread per request. NumPy's `@` keeps the GIL when its result is small: four threads took 176 microseconds per product, and 55 with `np.dot`.
 Commit 31dca76 changes that, and a profile then showed the GIL held for about an eighth of the time. The gain in the step rate cannot be separated from the differing steal.
 A protected step still takes about 5.5 CPU seconds, which would allow under 6 steps/s, and its stages run one after another: probes, requests, visits, both projections and the release.
+
+## Summary of the release
+
+Each figure is one run of `guildhall bench` with the reference workload. Runs of 0.1.0 (commit a440644) and of 0.3.0 alternated on the same machines,
+with the same scoring method. They lasted 25 to 60 s, and were valid unless noted. **Missed targets are bold.**
+
+### One machine
+
+The machine had 32 AMD EPYC cores with AVX-512, and ran commit b2fb106. Cells give steps per second, and in parentheses the seconds to the [loss target](../docs/benchmark.md#method).
+In the runs marked \*, the cores waited over 100 s in all for a busy host, which lowers the rate.
+
+| Workload | 0.1.0 | 0.3.0 | Ratio of medians | Target |
+| --- | --- | --- | --- | --- |
+| Sampled scoring | 3.7\*, 5.2, 4.3\* | 6.6\* (9.3), 8.8 (7.7), 7.4\* (9.6) | **1.70** | 2 |
+| The same with a subset of 32 and a draw of 1,024 | The same runs | 6.4\* (12), 7.7 (9.3), 7.8 (9.0) | 1.79, or **1.50** without \* | 1.6 |
+| Direct scoring | 3.4, 3.6, 3.4 | 6.4 (11), 6.8 (9.4), 6.3 (11) | 1.86 | 1.3 |
+| The same with a draw of 1,024, as in 0.1.0 | The same runs | 3.5 (21) | **1.02** | |
+| `workloads/internet.toml` | 1.4, 1.4, 1.4 | 4.5 (18), 4.6 (18), 4.5 (19) | **3.33** | 4 |
+
+With AVX2, earlier commits of 0.3.0 had ratios of **1.43** for sampled scoring and **2.73** on the internet.
+A step of the reference workload applies about 230 updates. It is [bound by CPU time](periods.md#one-machine). These figures are from the first row's undisturbed run:
+
+| Measure | 0.3.0 | Target |
+| --- | --- | --- |
+| CPU seconds per step: agents, workers, scorers | **1.00**, **0.71**, 0.55 | 0.75, 0.55, 0.65 |
+| Commit gap p99, in mean steps | 2.0 | 2 |
+| Read p99, ms | 37 | 50 |
+| Edit p99, ms | 36 | 100 |
+
+One member with a round trip of 0.3, 0.55 or 0.9 s leaves the others **72, 40 or 20%** of their rate in a new cooperative's first minute (three runs each with AVX2; the target is 85%).
+The cause is the [limits on periods](../docs/slow-members.md#how-periods-affect-the-others), which protect that member's pay. From step 256 on, the shares were **76%** at 0.3 s and **60%** at 0.9 s, in one run each.
+
+Compared with 0.2.0, `workloads/convolutional.toml` and `workloads/many-skills.toml` run 1.3 times as fast with AVX2.
+`workloads/large-model.toml`, which has two agents per member to save memory, commits 0.5 steps per second.
+
+### Many machines
+
+Commit 792a809, with cells as above.
+
+| Deployment | Scoring | 0.1.0 | 0.3.0 | Target |
+| --- | --- | --- | --- | --- |
+| 64 cores | sampled | 5.8 (13), 5.6 (16), 5.4 (15) | **9.0 (8.4), 8.1 (8.9), 8.8 (8.1)** | 12 |
+| 256 cores | sampled | 7.7 (10), 7.1 (12), 6.7 (11) | **10.9 (6.1), 11.6 (7.2), 9.8 (8.7)** | 15 |
+| 256 cores | direct | 7.3 (10), 7.8 (9.2), 5.0 (14) | **10.0 (7.4), 8.6 (11), 8.8 (8.3)** | 12 |
+| Three regions with round trips of 80 ms | sampled | 2.8 (30), 3.7 (19), 2.9 (24) | **4.2 (15), 4.0 (19), 4.3 (15)** | Twice 0.1.0 |
+| 2,000 members on 128 cores, one run of ceebb22 | sampled | Not run | 4.3 | 4 |
+
+The cores are those of the compute hosts, which were virtual machines with 8 cores, three workers (four in 0.1.0) and a share of the agents. The other roles had
+machines of their own. The network was a user-space tunnel. A step waits for its slowest host, which took twice as long as the median one.
+The read p99 was 36 to 38 ms on 256 cores, 42 to **67** ms on 64 cores, and **188 to 275** ms across regions.
+
+### A pretrained encoder
+
+`workloads/minilm.toml` trains MiniLM with LoRA for 400 members. At commit cf82e6c on 32 cores with AVX-512, a step took 2.0 and 1.8 s in two runs. The target is 3 s, and the
+[roofline](pretrained-encoders.md) is 1.2 s. The read p99 was about **200 ms**.
+With AVX2, a step took 3.9, 3.6 and 2.9 s, and the second run was **invalid** because two or more members took part in only 94% of its steps.
+More machines **gain little**: a step took 1.4 s on 64 cores and 1.5 s on 256, in one run each.
+
+### Faults
+
+These figures come from [three runs](fault-campaign.md#fourth-campaign) on the 64-core deployment, with 56 faults. No guarantee was violated.
+The later run had slow hosts, and committed only 2.1 steps per second. Whether that explains all of its longer gaps is unknown.
+
+| Longest commit gap of each fault, s | Commits d566933 and e044c49 | Commit 3743d6d | Target |
+| --- | --- | --- | --- |
+| A compute host loses power and restarts | 1.3 to 1.7 | **2.1 to 2.8** | 2 |
+| A compute host pauses | 1.4 to **2.7** | 1.7 to **3.1** | 2 |
+| A compute host is partitioned | 1.4 to 1.9 | 1.7 to **2.2** | 2 |
+| The leader's host loses power, pauses or is cut off | 1.3 to **2.6** | **2.6 to 4.2** | 2 |
+| A tenth of the agents restart | 0.4 to 0.6 | | 2 |
+| All service processes restart | 17.5 to 18.6 | | |
+| All hosts lose power | | 36 | |
+
+The read p99 reached **0.9 and 4.9 s** during a fault of the leader's host (target: 0.3). So few samples do not bound the worst case.
+With protected members on small hosts, whose steps took about 1 s, the gaps reached [**6.0 s**](fault-campaign.md).
+Full and damaged disks and clock skew were measured on separate machines [only for earlier releases](fault-campaign.md).
+
+These figures come from [one run per deployment](fault-campaign.md#sixth-campaign-regions-and-2000-members) of commit ceebb22.
+
+| Deployment | Fault | Commit gaps, s | Target |
+| --- | --- | --- | --- |
+| Three regions | The leader's region is lost | 3.7, **4.8, 4.1** | 4 |
+| | It returns | 2.2, 2.5, 2.9 | 4 |
+| | The leader's host is lost | **3.6, 3.7, 3.6** | 2 |
+| 2,000 members | A tenth of the agents restart | 1.5, 0.7, 1.7 | 3 |
+| | The leader is killed | **5.0**, 2.6, **7.0** | 3 |
+| | Half the workers are killed | **8.7, 7.6, 4.4** | 3 |
+
+Two causes of the long gaps at 2,000 members have been removed since, but those gaps were not measured again.
+
+### Overload
+
+Under [five times the sustainable reads](overload.md#separate-machines), the step rate did not fall, an API server grew to at most 336 MiB, and the read p99 was back at 45 ms within 5 s after the load.
+If the hosts of the replicas have only 200 Mbit/s, a model of ten times the size can saturate their links, and commits then stalled for up to **16.5 s**.
+In [an hour with faults](service-memory.md#an-hour-with-faults), service processes still grew by up to **12 MiB** after their warm-up. In that run, [surplus connections to etcd](bug-etcd-connections-never-expire.md) did not expire, as they do in release 0.4.0. They were the [main cause](service-memory.md#what-grows) in Python's own memory.

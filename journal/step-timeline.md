@@ -77,3 +77,41 @@ The machines mostly wait, so coordination comes before kernels.
 
 The 14 ms of a visit on its node include TLS, the heartbeats since its last visit, and the benchmark's own encoding of each message to count its bytes.
 The agents' growth of a fifth since 0.4.0 is not yet divided among the probe checks, the profile guard and the visit log.
+
+## After the work on speed
+
+One run of the same command at commit 1db9df72, on 32 Zen 3 threads whose virtual CPUs waited 19 s for the host. It committed 2.0 steps per second, and precedes the last changes to periods and to the order of requests.
+A later run waited 519 s for the host, so **there is no clean timeline of the final commit**.
+
+| Phase has ended, ms | For 50% | For 90% | For the last | The last in 60d6d35 |
+| --- | --- | --- | --- | --- |
+| Request sent | 89 | 119 | 151 | 321 |
+| Reply received | 216 | 280 | 450 | 772 |
+| Verdict | 217 | 281 | 453 | 936 |
+| Worker has all its verdicts | 347 | 419 | 453 | 937 |
+| The protected sum is released | | | 455 to 464 | |
+| Worker has the next model | | | 472 | 962 |
+| Scored; stored; committed, beside the next step | | | 528; 639; 650 | 978; 1,010; 1,016 |
+
+| The first 90% of the members were | Mean, ms | In 60d6d35 |
+| --- | --- | --- |
+| Waiting for their request | 93 | 155 |
+| Sending or receiving | 61 | 140 |
+| Computing | 13 | 14 |
+| Waiting for a core, or for their worker | 42 | 37 |
+| Waiting for their verdict | 3 | 168 |
+
+A step's last visit spent most of its time on its link in 62% of the steps, on a second node after a straggler in 30%, and on computing in 8%.
+By tenth of the step, the machine had 128, 106, 246, 176, 62, 14, 7, 6, 5 and 5 runnable threads. Reads took 20 ms and edits 19 at the median, and 45 and 62 ms at the 99th percentile.
+
+**The step is now bound by latency.** The custodian no longer delays a verdict. Most cores are idle for the second half of the step, while the last tenth of the replies takes 170 ms. Before that, a request still waits 93 ms to be sent.
+
+| Commit, one run each unless noted | Adds, among other changes | `protected-internet.toml`, steps/s | `protected.toml` |
+| --- | --- | --- | --- |
+| 528a91b4 | [16-bit shares](16-bit-shares.md), checked on threads | 1.2 | 1.85 |
+| 75b2e8bf | [Model deltas](model-deltas.md), and checks in child processes | 1.4, in 30 s on a busy host | 2.55 |
+| 01ba44d2 | | 2.05, in 60 s; invalid through an outdated check of the draw's size | |
+| 1db9df72 | The warm-up of protected nodes | 2.00, 2.26 | 3.77 |
+| 01eba2b8 | The last changes to periods and requests | 2.17, 2.37, 2.48 | |
+
+Release 0.4.0 alternated with the last row, at 0.77, 0.95 and 0.95. The runs differ in length and in the host's load, so the rows do not give each change's own gain.
