@@ -53,6 +53,8 @@ They move an update by 2e-5 to 4e-5 of its norm on average and by up to 1.5e-4, 
 The model check selects, element by element, the other levels that reduce its residual. A score, gain or measurement must be within its unchanged tolerance of a value between the two extreme selections.
 The effect of a level is computed from the slope at the updated model. We first used the slope at the parent, which rejected a correct score in a run with six members, whose updates are large.
 The margin is 2^-18 of a block's largest element. With 2^-19, a trained model still had 8e-5 unexplained differences per visit that were large enough to matter, and with 2^-18 it had 3e-7.
+An independent review (by a model) measured what that interval adds to a protected score's tolerance: 3e-6 at the median of 177 scores and 1.4e-5 at most, while their errors were at most 3.1e-7.
+The goal is 1e-6, so the check is too wide there. Scoring the levels that the model check selects would narrow it, and is not built.
 `entry verify` rounds three times, with the boundaries shifted either way. If its verdict differs from the entry's, it tries the roundings that are extreme for each rule.
 The simulator's backend computes in float64 between float32 tensors, so its reference finds the exact levels.
 
