@@ -73,8 +73,9 @@ Other jobs loaded the same cores, so the scorers, whose code is the same in all 
 Relative to the scorers, 8 bits save 11% of the agents and 21% of the workers. One round trip saves 8% of the agents, but adds 8% to the workers, and moves 82% more bytes.
 **It is therefore close to even for a trunk of 90,000 parameters**, and nearby nodes use it only up to 131,072. The reused buffers are within the noise here. Alternating in one process with cold caches, they saved 100 to 225 µs of 1,760 to 2,340.
 
-**The goal of twice the rate is missed.** On 32 threads of Zen 3, the reference workload ran at 7.1 steps/s before the buffers were reused, and release 0.4.0 at 6.6. Sixteen workers instead of 11 gave 7.2, for a quarter more worker CPU time.
-That host computes 44 GFLOP/s per thread, so a visit's passes need about 2 ms of its 3.4, and twice the rate would leave a visit about 2 ms in all. The rest is spread thinly:
+**The goal of twice the rate is missed.** On 32 threads of Zen 3, the reference workload ran at 7.83, 7.80 and 8.10 steps/s with all changes of the release, and 0.4.0 at 6.27, 6.67 and 6.63. They needed 66, 72 and 69 steps to the loss target, and 0.4.0 needed 72, 70 and 71.
+An earlier commit ran at 7.1 with 11 workers, and at 7.2 with 16, for a quarter more worker CPU time.
+That host computes 44 GFLOP/s per thread, so a visit's passes need about 2 ms of its 3.0, and twice the rate would leave a visit about 2 ms in all. The rest is spread thinly:
 
 | Part of a worker's CPU time | % | Part of an agent's local visit, with AVX-512 | µs |
 | --- | --- | --- | --- |
