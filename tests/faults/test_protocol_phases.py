@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.faults.hooks import Breakpoint
 from guildhall.testing.recording.driver import poll_until
@@ -67,6 +68,8 @@ def test_member_that_dies_between_forward_and_backward_is_skipped(tmp_path):
         fault,
         cohorts=(Cohort(member_count=6, nodes_per_member=1),),
         stragglers=Stragglers(absent_fraction=0, delayed_fraction=0),
+        # With 8-bit visits, a nearby node would have only one round trip.
+        policy=TrainingPolicy(target_batch_size=48, visit_codec="float32"),
         # Replaying every step shows that the trunk gradient of the incomplete visit was not applied.
         recomputed_step_count=10_000,
     )
