@@ -10,10 +10,13 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from unittest import mock
+
+import psutil
 
 from guildhall.cli.main import main as run_command
 from guildhall.cluster.host import Host
@@ -21,8 +24,7 @@ from guildhall.testing.recording import driver
 from guildhall.testing.recording.resources import ResourceMeter, ResourceUsage, list_processes_by_role
 
 SAMPLES_PER_SECOND = 199
-ROLE_COUNT = 4
-SYMBOL_COUNT = 8
+SYMBOL_COUNT = 6
 # By a pattern of the library's name. The first match counts.
 CATEGORIES = {
     "kernel": "OS",
@@ -47,13 +49,15 @@ def describe_samples(path: Path, roles: dict[int, str]) -> Iterator[str]:
         if category in ("OS", "libc"):
             symbols[role][symbol[:24]] += 1
     sample_count = sum(counts.total() for counts in categories.values())
-    for role, counts in sorted(categories.items(), key=lambda item: -item[1].total())[:ROLE_COUNT]:
+    for role, counts in sorted(categories.items(), key=lambda item: -item[1].total()):
         rows = *counts.most_common(), *symbols[role].most_common(SYMBOL_COUNT)
         percentages = ", ".join(f"{name} {100 * count / counts.total():.1f}" for name, count in rows)
-        yield f"{role} {counts.total() / sample_count:.0%}: {percentages}"
+        yield f"{role} {counts.total() / sample_count:.1%}: {percentages}"
 
 
-def main() -> None:
+@contextlib.contextmanager
+def profile_timed_interval() -> Iterator[None]:
+    """Print the profile of the benchmark that runs in this context."""
     roles: dict[int, str] = {}
 
     class ProfilingMeter(ResourceMeter):
@@ -64,8 +68,15 @@ def main() -> None:
             cores = ",".join(map(str, os.sched_getaffinity(0)))
             options = ["-q", "-B", "-N", "-e", "cpu-clock", "-F", str(SAMPLES_PER_SECOND), "-C", cores]
             self._recorder = subprocess.Popen(["perf", "record", *options, "-o", str(path)])
+            self._start = time.monotonic(), psutil.cpu_times(), psutil.cpu_stats().ctx_switches
 
         def read_usage(self) -> ResourceUsage:
+            start_time, start_seconds, switch_count = self._start
+            elapsed_seconds, end_seconds = time.monotonic() - start_time, psutil.cpu_times()
+            switch_rate = (psutil.cpu_stats().ctx_switches - switch_count) / elapsed_seconds
+            rows = zip(end_seconds._fields, start_seconds, end_seconds, strict=True)
+            cores = (f"{name} {(end - start) / elapsed_seconds:.2f}" for name, start, end in rows)
+            print(f"Cores: {', '.join(cores)}; {switch_rate:.0f} context switches/s")
             self._recorder.send_signal(signal.SIGINT)
             usage = super().read_usage()
             self._recorder.wait()
@@ -76,11 +87,11 @@ def main() -> None:
         mock.patch.object(driver, "ResourceMeter", ProfilingMeter),
     ):
         path = Path(directory) / "perf.data"
-        sys.argv[1:1] = ["bench"]
-        with contextlib.suppress(SystemExit):
-            run_command()
+        yield
         print("\n".join(describe_samples(path, roles)))
 
 
 if __name__ == "__main__":
-    main()
+    sys.argv[1:1] = ["bench"]
+    with profile_timed_interval(), contextlib.suppress(SystemExit):
+        run_command()
