@@ -85,6 +85,19 @@ def test_operator_cannot_generate_a_custodian_for_a_deployment(tmp_path):
         generate_deployment(tmp_path, SPEC, replace(INVENTORY, hosts=(host, *INVENTORY.hosts[1:])))
 
 
+def test_benchmark_hosts_share_one_custodian_authority(tmp_path):
+    hosts = [replace(host, roles=(*host.roles, "custodian")) for host in INVENTORY.hosts[:2]]
+    inventory = replace(INVENTORY, hosts=(*hosts, *INVENTORY.hosts[2:]))
+    directories = generate_deployment(tmp_path, SPEC, inventory, allows_custodians=True)
+    custodian = load_config(
+        Host(directories["compute-b"]).get_config_path("worker-2"), WorkerConfig
+    ).custodian
+    assert [endpoint.host for endpoint in custodian.endpoints] == [host.address for host in hosts]
+    for host, endpoint in zip(hosts, custodian.endpoints, strict=True):
+        config = load_config(Host(directories[host.name]).get_config_path(endpoint.name), CustodianConfig)
+        assert read_custodian_key(config.authority_file) == read_custodian_key(custodian.ca_file)
+
+
 def test_malformed_address_is_refused(tmp_path):
     arguments = (
         "custodian",

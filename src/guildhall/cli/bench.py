@@ -90,7 +90,10 @@ def initialize_deployment(
         )
     spec, host_directories = create_cluster_spec(workload), {}
     if inventory:
-        host_directories = generate_deployment(directory, spec, load_config(inventory, Inventory))
+        hosts = load_config(inventory, Inventory)
+        if spec.count_custodians() and not any("custodian" in host.roles for host in hosts.hosts):
+            raise InvalidInputError(f"{inventory}: protected members need a host with role='custodian'")
+        host_directories = generate_deployment(directory, spec, hosts, allows_custodians=True)
     else:
         LocalCluster.create(directory, spec)
     for destination in (directory, *host_directories.values()):

@@ -8,6 +8,7 @@ from guildhall.accounting.tokens import create_token, create_token_change
 from guildhall.cluster.admin import STAFF_ROLES
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.errors import InvalidInputError
+from guildhall.protection.credentials import AUTHORITY_NAME
 from guildhall.transport.certificates import Authority, Credentials
 
 SERVICE_AUTHORITY_NAME = "guildhall service authority"
@@ -25,6 +26,8 @@ class DeploymentCredentials:
     token_changes: list[TokenIssued]
     # What the generated nodes pin, by member_id.
     profiles: dict[str, EnforcedProfile] = field(default_factory=dict)
+    # Written only for the custodians of a local cluster or a benchmark.
+    custodian_authority: Authority = field(default_factory=lambda: Authority.create(AUTHORITY_NAME))
 
 
 def create_credentials(spec: CooperativeSpec) -> DeploymentCredentials:

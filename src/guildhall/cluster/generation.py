@@ -46,9 +46,14 @@ from guildhall.transport.certificates import Authority, write_secret
 
 
 def generate_deployment(
-    output_directory: Path, spec: CooperativeSpec, inventory: Inventory
+    output_directory: Path, spec: CooperativeSpec, inventory: Inventory, *, allows_custodians: bool = False
 ) -> dict[str, Path]:
-    """Write admin/ and hosts/NAME/ in output_directory, and return the host directories by name."""
+    """Write admin/ and hosts/NAME/ in output_directory, and return the host directories by name.
+
+    allows_custodians is for synthetic data only, because the operator then holds the custodian's keys.
+    """
+    if not allows_custodians:
+        _refuse_custodians(inventory)
     host_directories = _get_host_directories(output_directory, inventory)
     placement = place_processes(spec, inventory)
     with create_output_directory(output_directory):
@@ -68,6 +73,7 @@ def regenerate_deployment(
 
     With new_authorities, both authorities have new keys, so no earlier certificate is accepted.
     """
+    _refuse_custodians(inventory)
     previous = admin.AdminDirectory(previous_directory / admin.ADMIN_DIRECTORY)
     placement = place_processes(spec, inventory, previous=_load_previous_services(previous.directory))
     topology = previous.load_operator_config().topology
@@ -208,12 +214,15 @@ def _load_worker_models(directory: Path) -> list[ModelSpec]:
     return [load_config(path, WorkerConfig).model for path in paths]
 
 
-def _get_host_directories(output_directory: Path, inventory: Inventory) -> dict[str, Path]:
+def _refuse_custodians(inventory: Inventory) -> None:
     if names := [host.name for host in inventory.hosts if "custodian" in host.roles]:
         raise InvalidInputError(
             f"hosts={names} have role='custodian', whose keys the operator must never hold; "
             "another organization creates them with `guildhall custodian init`"
         )
+
+
+def _get_host_directories(output_directory: Path, inventory: Inventory) -> dict[str, Path]:
     return {host.name: output_directory / "hosts" / host.name for host in inventory.hosts}
 
 

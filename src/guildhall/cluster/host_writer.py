@@ -34,7 +34,6 @@ from guildhall.errors import InvalidInputError
 from guildhall.formats.versions import HOST_DIRECTORY_FORMAT
 from guildhall.protection import credentials as custodian_files
 from guildhall.transport.certificates import (
-    Authority,
     Credentials,
     encode_pem,
     read_certificates,
@@ -77,7 +76,7 @@ class HostWriter:
         self._write_authorities()
         roles: dict[str, Role] = {}
         if custodians := [each for each in self._placement.services if each.role == "custodian"]:
-            self._custodian = self._write_local_custodians(custodians)
+            self._custodian = self._write_trial_custodians(custodians)
         self._copy_custodian_authority()
         for service in self._placement.services:
             if service.host is self._host:
@@ -104,14 +103,13 @@ class HostWriter:
         if "api" in self._host.roles:
             agent_authority.save(directory / AGENT_CA_FILE, directory / AGENT_CA_KEY_FILE)
 
-    def _write_local_custodians(self, services: list[ServicePlacement]) -> CustodianAddresses:
-        """Only a local cluster has such services, and it has one host."""
-        directory = self._credentials_directory
-        authority = Authority.create(custodian_files.AUTHORITY_NAME)
+    def _write_trial_custodians(self, services: list[ServicePlacement]) -> CustodianAddresses:
+        """Only a local cluster and a benchmark have such services. Every host gets their authority's key."""
+        directory, authority = self._credentials_directory, self._credentials.custodian_authority
         authority.save(
             directory / custodian_files.AUTHORITY_FILE, directory / custodian_files.AUTHORITY_KEY_FILE
         )
-        for service in services:
+        for service in (each for each in services if each.host is self._host):
             credentials = authority.issue_service_certificate(
                 service.name, service.role, [self._host.address]
             )
@@ -128,8 +126,7 @@ class HostWriter:
         return CustodianAddresses(
             ca_file=directory / custodian_files.AUTHORITY_FILE,
             endpoints=tuple(
-                Endpoint(name=each.name, host=self._host.address, port=each.ports["port"])
-                for each in services
+                Endpoint(name=each.name, host=each.host.address, port=each.ports["port"]) for each in services
             ),
         )
 
