@@ -5,6 +5,7 @@ The workload must have no faults. Times are medians over the timed steps, in ms 
 """
 
 import contextlib
+import functools
 import json
 import os
 import sys
@@ -12,7 +13,7 @@ import tempfile
 import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -165,12 +166,14 @@ def describe_run(directory: Path, evidence: Any, load_samples: list[tuple[float,
         yield format_row(name, np.quantile(latencies or [0], [0.5, 0.99]))
 
 
-def main() -> None:
+def run_traced_benchmark(
+    main_module: str, run_agent: str, describe: Callable[[Path, Any], Iterable[str]]
+) -> None:
+    """Print what describe yields for the directory of the traces and the run's Evidence."""
     start_processes = Host.start_processes
 
     def start_traced_processes(host: Host, names: Any = None, **_: object) -> list[str]:
-        module = "experiments.traced_processes"
-        return start_processes(host, names, run_agent=f"{module}:run_traced_agent", main_module=module)
+        return start_processes(host, names, run_agent, main_module)
 
     with (
         tempfile.TemporaryDirectory() as directory,
@@ -181,12 +184,18 @@ def main() -> None:
         ) as measure_run,
     ):
         sys.argv[1:1] = ["bench"]
-        load_samples: list[tuple[float, int]] = []
-        threading.Thread(target=sample_load, args=(load_samples,), daemon=True).start()
         with contextlib.suppress(SystemExit):
             run_command()
         if measure_run.called:
-            print("\n".join(describe_run(Path(directory), measure_run.call_args.args[0], load_samples)))
+            print("\n".join(describe(Path(directory), measure_run.call_args.args[0])))
+
+
+def main() -> None:
+    load_samples: list[tuple[float, int]] = []
+    threading.Thread(target=sample_load, args=(load_samples,), daemon=True).start()
+    module = "experiments.traced_processes"
+    describe = functools.partial(describe_run, load_samples=load_samples)
+    run_traced_benchmark(module, f"{module}:run_traced_agent", describe)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """A whole cluster on loopback: a deployment with one host, whose directory also contains admin/."""
 
+import dataclasses
 import logging
 import math
 import shutil
@@ -15,8 +16,8 @@ from guildhall.client import Client
 from guildhall.cluster.admin import ADMIN_DIRECTORY, AdminDirectory
 from guildhall.cluster.host import DEFAULT_AGENT_ENTRY_POINT, Host, ProcessStatus
 from guildhall.cluster.inventory import HostSpec, Inventory
-from guildhall.cluster.layout import Role
-from guildhall.cluster.placement import count_ports, place_processes
+from guildhall.cluster.layout import CACHE_DIRECTORY, DEFAULT_DATA_DIRECTORY, Role
+from guildhall.cluster.placement import Placement, count_ports, place_processes
 from guildhall.cluster.ports import allocate_ports
 from guildhall.cluster.spec import ClusterSpec
 from guildhall.config import DEFAULT_MIN_FREE_BYTES, ServiceConfig
@@ -72,13 +73,26 @@ def reserve_disk_space(spec: ClusterSpec, free_bytes: int) -> ClusterSpec:
     return replace(spec, overrides=spec.overrides | {"ledger": ledger_overrides})
 
 
+def divide_workers(spec: ClusterSpec, placement: Placement, host_count: int) -> tuple[ClusterSpec, Placement]:
+    """Give each of host_count groups of workers its own loopback address and its own scoring queue."""
+    workers, overrides = [], dict(spec.overrides)
+    for index, worker in enumerate(placement.topology.workers):
+        address = f"127.0.1.{1 + index % host_count}"
+        workers.append(replace(worker, host=address))
+        cache_directory = Path("..", DEFAULT_DATA_DIRECTORY, CACHE_DIRECTORY, address)
+        defaults = {"listen_host": address, "cache_directory": str(cache_directory)}
+        overrides[worker.name] = defaults | overrides.get("worker", {}) | overrides.get(worker.name, {})
+    topology = replace(placement.topology, workers=tuple(workers))
+    return replace(spec, overrides=overrides), dataclasses.replace(placement, topology=topology)
+
+
 class LocalCluster(Host):
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
         self.admin = AdminDirectory(self.directory / ADMIN_DIRECTORY)
 
     @classmethod
-    def create(cls, directory: Path, spec: ClusterSpec) -> Self:
+    def create(cls, directory: Path, spec: ClusterSpec, worker_host_count: int = 1) -> Self:
         """Write configuration, credentials and initial replica data in directory, which must be empty."""
         # Imported here, so that starting and stopping a cluster do not load PyTorch.
         from guildhall.cluster.generation import complete_new_model, write_directories
@@ -91,6 +105,8 @@ class LocalCluster(Host):
         host = create_local_host(spec, count_available_cores(), multiplication_count)
         inventory = Inventory(hosts=(host,), listen_host=LOOPBACK_ADDRESS)
         placement = place_processes(spec, inventory, allocate_ports(count_ports(host.roles)))
+        if worker_host_count > 1:
+            spec, placement = divide_workers(spec, placement, worker_host_count)
         with create_output_directory(directory):
             spec = reserve_disk_space(spec, shutil.disk_usage(directory).free)
             write_directories(spec, placement, directory / ADMIN_DIRECTORY, {host.name: directory})

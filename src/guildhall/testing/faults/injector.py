@@ -121,9 +121,12 @@ class FaultInjector:
 
     async def _choose_targets(self, fault: Fault) -> list[str]:
         """Return names of processes without an active fault. A scorer's name is its pid."""
+        match fault.role:
+            case "leader_host" | "worker_host" | "custodian_host":
+                return await self._choose_host(fault)
         leader = None
         if fault.role == "orchestrator" and fault.count != "all":
-            leader = (await self._session.fetch_response(STATUS_REQUEST, ClusterStatus)).leader
+            leader = await self._find_leader()
         if fault.includes_etcd_leader:
             leader = await self._find_etcd_leader()
         if fault.role == "scorer":
@@ -140,6 +143,28 @@ class FaultInjector:
         self._generator.shuffle(names)
         return sorted(names, key=lambda name: name != leader)[:count]
 
+    async def _choose_host(self, fault: Fault) -> list[str]:
+        """Return the processes of a machine that training depends on."""
+        cluster = self.cluster
+        if fault.role == "leader_host":
+            leaders = [await self._find_leader(), await self._find_etcd_leader()]
+            names = [*filter(None, leaders), self._generator.choice(cluster.list_names("api"))]
+        elif fault.role == "worker_host":
+            workers = cluster.admin_config.topology.workers
+            address = self._generator.choice(workers).host
+            names = [worker.name for worker in workers if worker.host == address]
+        else:
+            # Workers prefer the first one.
+            names = cluster.list_names("custodian")[:1]
+        if not names or set(names).intersection(self._faulty_names):
+            raise InvalidInputError(
+                f"the fault with at_seconds={fault.at_seconds} finds no {fault.role} without an active fault"
+            )
+        return names
+
+    async def _find_leader(self) -> str | None:
+        return (await self._session.fetch_response(STATUS_REQUEST, ClusterStatus)).leader
+
     async def _find_etcd_leader(self) -> str:
         config = self.cluster.admin_config
         async with create_session(create_tls_context(config.tls, is_server=False)) as session:
@@ -148,7 +173,7 @@ class FaultInjector:
                 with contextlib.suppress(UnavailableError):
                     if (await gateway.read_status()).is_leader:
                         return replica.name
-        raise UnavailableError("a fault has includes_etcd_leader=true, but no replica leads etcd")
+        raise UnavailableError("a fault includes the etcd leader, but no replica leads etcd")
 
     def _create_context(
         self, fault: Fault, names: Sequence[str]

@@ -18,7 +18,7 @@ from guildhall.cluster.placement import PORT_NAMES
 from guildhall.cluster.spec import ClusterSpec
 from guildhall.config import CustodianConfig, load_config
 from guildhall.system.runtime import raise_descriptor_limit
-from guildhall.testing.faults.sockets import find_socket_inode, list_socket_inodes
+from guildhall.testing.faults.sockets import Address, find_socket_inode, list_socket_inodes
 
 LISTEN_ADDRESS = "127.0.0.2"
 CHUNK_BYTES = 1 << 18
@@ -78,11 +78,11 @@ class ProxyNetwork:
     async def serve_proxies(self) -> AsyncIterator[None]:
         raise_descriptor_limit()
         with contextlib.ExitStack() as servers:
+            hosts = {worker.name: worker.host for worker in self._cluster.admin_config.topology.workers}
             for name, port in self._list_ports():
-                relay = functools.partial(self._relay_connection, name, port)
-                servers.callback(
-                    (await asyncio.start_server(relay, LOOPBACK_ADDRESS, port, backlog=4096)).close
-                )
+                address = hosts.get(name, LOOPBACK_ADDRESS), port
+                relay = functools.partial(self._relay_connection, name, address)
+                servers.callback((await asyncio.start_server(relay, *address, backlog=4096)).close)
             yield
 
     @contextlib.contextmanager
@@ -107,13 +107,13 @@ class ProxyNetwork:
     async def _relay_connection(
         self,
         server_name: str,
-        port: int,
+        address: Address,
         client_reader: asyncio.StreamReader,
         client_writer: asyncio.StreamWriter,
     ) -> None:
         # peername is None if the client has already reset the connection.
         client_address = client_writer.get_extra_info("peername") or (LOOPBACK_ADDRESS, 0)
-        link = Link(find_socket_inode(client_address, (LOOPBACK_ADDRESS, port)), server_name)
+        link = Link(find_socket_inode(client_address, address), server_name)
 
         async def copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             with contextlib.closing(writer), contextlib.suppress(OSError):
@@ -126,7 +126,7 @@ class ProxyNetwork:
                     await writer.drain()
 
         with contextlib.closing(client_writer), contextlib.suppress(OSError, asyncio.CancelledError):
-            server_reader, server_writer = await asyncio.open_connection(LISTEN_ADDRESS, port)
+            server_reader, server_writer = await asyncio.open_connection(LISTEN_ADDRESS, address[1])
             await asyncio.gather(
                 copy_stream(client_reader, server_writer), copy_stream(server_reader, client_writer)
             )

@@ -33,6 +33,7 @@ def record_local_run(workload: Workload, output: RunDirectory, scenario: Scenari
     """Run scenario on a temporary cluster. No process or cluster data remains, whatever the outcome."""
     spec = create_cluster_spec(workload)
     has_partitions = workload.has_partitions
+    spec = move_listeners(spec) if has_partitions else spec
 
     async def run_cluster(cluster: LocalCluster) -> None:
         network = ProxyNetwork(cluster)
@@ -48,7 +49,7 @@ def record_local_run(workload: Workload, output: RunDirectory, scenario: Scenari
 
     with (
         tempfile.TemporaryDirectory(prefix="guildhall-bench-") as directory,
-        LocalCluster.create(Path(directory), move_listeners(spec) if has_partitions else spec) as cluster,
+        LocalCluster.create(Path(directory), spec, workload.service.worker_host_count) as cluster,
     ):
         write_config(cluster.directory / WORKLOAD_FILE, workload)
         if workload.preloaded_step_count:

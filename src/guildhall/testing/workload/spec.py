@@ -2,7 +2,7 @@
 
 import random
 import secrets
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, field
 
@@ -19,7 +19,9 @@ Rate = Annotated[float, Meta(ge=0, le=100_000)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e9)]
 RuleType = Literal["max_skill_gain", "max_total_skill_gain", "exclude_task", "max_update_norm", "deny_all"]
 ReadKind = Literal["status", "model", "balance", "balances", "profile", "entries", "step", "weights"]
-FaultRole = Literal["agent", "worker", "scorer", "orchestrator", "ledger", "api", "custodian"]
+# All processes of one machine; see FaultInjector._choose_host.
+HostRole = Literal["leader_host", "worker_host", "custodian_host"]
+FaultRole = Literal["agent", "worker", "scorer", "orchestrator", "ledger", "api", "custodian", HostRole]
 FaultKind = Literal[
     "kill",
     "pause",
@@ -105,6 +107,8 @@ class Service(Settings, frozen=True, kw_only=True):
     api_count: PositiveInt = 2
     # None selects the product's default for this machine.
     worker_count: PositiveInt | None = None
+    # The workers form this many hosts, which share no memory and no scorers.
+    worker_host_count: Annotated[int, Meta(ge=1, le=250)] = 1
     # Configuration keys by role, for example {"orchestrator": {"min_steps_in_flight": 50}}.
     overrides: dict[
         Literal["worker", "orchestrator", "ledger", "api"], dict[str, bool | int | float | str]
@@ -181,6 +185,8 @@ class Fault(Settings, frozen=True, kw_only=True):
     period_seconds: Annotated[float, Meta(ge=0.01, le=60)] = 0.2
 
     def __post_init__(self) -> None:
+        if self.role in get_args(HostRole) and self.count != 1:
+            raise ValueError(f"role={self.role!r} requires count=1, not count={self.count!r}")
         if self.role == "scorer" and self.kind not in ("kill", "pause"):
             raise ValueError(f"role='scorer' supports kind='kill' and kind='pause', not kind={self.kind!r}")
         if self.role != "ledger" and self.kind in ("empty_disk", "old_disk", "corrupt_disk"):
