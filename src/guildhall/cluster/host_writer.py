@@ -153,6 +153,9 @@ class HostWriter:
         inventory = self._placement.inventory
         authority = self._credentials.service_authority
         addresses = [self._host.address, "127.0.0.1", "localhost"]
+        # A local cluster can give a worker its own loopback address.
+        workers = self._placement.topology.workers
+        addresses += {each.host for each in workers if each.name == service.name}.difference(addresses)
         credentials = authority.issue_service_certificate(service.name, service.role, addresses)
         common_fields: dict[str, Any] = {
             "name": service.name,
