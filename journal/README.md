@@ -37,6 +37,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | --- | --- |
 | [Control log](control-log.md) | Ordering edits and steps when any transaction can execute twice |
 | [Step store](step-store.md) | Segments with snapshots as the only index |
+| [Settlements on the replicas](settlement-store.md) | A digest in etcd, and what limits the member count now |
 | [Format versions](format-versions.md) | Unknown against damaged data, and keeping the first release off upgraded data |
 | [Replica repair](replica-repair.md) | Copying the head first and the history later |
 | [etcd guard](etcd-guard.md) | Restarting etcd safely on old, empty or corrupt disks |

@@ -6,6 +6,8 @@
 
 **Fix.** Admissions and cooperative files are limited to 3,000 members. That fits with the longest identifiers, the largest revenue and a full list of adjustments.
 
-**Test.** `tests/ledger/test_member_limit.py`.
+Settlements later [moved to the replicas](settlement-store.md), which raised the limit.
+
+**Test.** `tests/ledger/test_capacity_limits.py`.
 
 **Cost.** A larger existing ledger still opens and readmits, but admits no new member.

@@ -196,7 +196,7 @@ async def create_api(write=None, earlier_write=None):
 
     ledger, assets = MemoryLedger(currency="HUF"), MemoryAssets()
     vars(ledger.replicas).update(
-        put_asset=assets.put_asset, get_asset=assets.get_asset, get_progress=get_progress
+        assets=assets, put_asset=assets.put_asset, get_asset=assets.get_asset, get_progress=get_progress
     )
     pool = encode_examples(ledger.control.manifest.model, create_upload("pool")["examples"])
     pool_change = events.ValidationSetReplaced(await assets.put_asset(encode_batch(pool)))

@@ -9,13 +9,13 @@ from guildhall import schemas
 from guildhall.accounting.events import TokenIssued, TokenRevoked, ValidationSetReplaced
 from guildhall.accounting.records import compute_sha256
 from guildhall.accounting.tokens import create_token, hash_token
-from guildhall.api.cache import LoadingCache
 from guildhall.api.context import RequestContext
 from guildhall.api.routes import datasets, members, pay, tokens
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Example, encode_examples, encode_truncated_examples
 from guildhall.errors import ConflictError, ExpiredError, InvalidInputError, UnavailableError
 from guildhall.schemas.problems import AuthenticationError
+from guildhall.system.loading_cache import LoadingCache
 from guildhall.transport.certificates import Authority, create_key_and_request
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import MemoryLedger

@@ -8,7 +8,6 @@ import pytest
 from guildhall.accounting.adjustments import Adjustment
 from guildhall.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
 from guildhall.ledger.keyspace import keys
-from guildhall.ledger.keyspace.transactions import Put
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger, audit_ledger
 
@@ -49,9 +48,9 @@ async def test_last_decision_counts_and_the_audit_reproduces_it(tmp_path):
     assert (await audit_ledger(ledger, tmp_path / "export")).settlements == {FIRST_MONTH: settlement}
 
     concealed = msgspec.structs.replace(settlement, adjustments=decisions[2:])
-    await ledger.store.run_transaction(
-        [], [Put(keys.SETTLEMENTS + FIRST_MONTH, keys.encode_value(concealed))]
-    )
+    (sha256,) = ledger.replicas.assets
+    ledger.replicas.assets[sha256] = keys.encode_value(concealed)
+    ledger.treasury = ledger.create_treasury()
     with pytest.raises(IntegrityError, match="differs from its recomputation in amounts"):
         await audit_ledger(ledger, tmp_path / "export")
 

@@ -40,6 +40,8 @@ class MemoryReplicas:
     def __init__(self):
         self.records, self.weights, self.clock_times = [], [], []
         self.control_load_count = 0
+        self.assets = {}
+        self.tracker = SimpleNamespace(configuration=SimpleNamespace(version=0, has_majority=lambda _: True))
 
     async def get_control_state(self, head):
         self.control_load_count += 1
@@ -74,8 +76,12 @@ class MemoryReplicas:
             raise ExpiredError(f"version={version} was removed")
         return self.weights[version]
 
+    async def put_settlement(self, data):
+        self.assets[compute_sha256(data)] = data
+        return {}
+
     async def get_asset(self, sha256):
-        return VALIDATION_SET
+        return self.assets.get(sha256, VALIDATION_SET)
 
     async def get_statuses(self):
         return {

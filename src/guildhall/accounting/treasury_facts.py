@@ -13,8 +13,8 @@ class TreasuryFacts(NamedTuple):
     months: Sequence[Month]
     # Each step below this one belongs to its month permanently.
     assigned_step_count: int
-    # By month.
-    settlements: Mapping[str, Settlement]
+    # By month: the settlements, or their digests.
+    settlements: Mapping[str, Settlement | str]
     # By payout_id.
     payouts: Mapping[str, Payout]
 

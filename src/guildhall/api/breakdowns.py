@@ -19,12 +19,12 @@ from guildhall.accounting.profiles import Rules
 from guildhall.accounting.sample_losses import MemberEntries
 from guildhall.accounting.settlement import Settlement, settle_totals
 from guildhall.accounting.valuation import RULE_VERSION, value_months
-from guildhall.api.cache import LoadingCache
 from guildhall.api.cost_wording import describe_cost
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.months.month_history import MonthHistory, load_month_history
 from guildhall.schemas.pay_schemas import Breakdown
+from guildhall.system.loading_cache import LoadingCache
 
 # A member with more entries in a month is sampled in PAGE_COUNT evenly spaced pages.
 MAX_ENTRY_COUNT = 30_000

@@ -15,7 +15,6 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.months import Month
 from guildhall.accounting.records import compute_sha256
-from guildhall.api.cache import LoadingCache
 from guildhall.errors import GuildhallError, UnavailableError
 from guildhall.ledger import signed_checkpoints
 from guildhall.ledger.client import LedgerClient
@@ -30,6 +29,7 @@ from guildhall.proofs.checkpoints import (
 from guildhall.proofs.entry_digests import EntryDigests
 from guildhall.proofs.leaves import LeafTree, SettledAmounts, collect_amounts, create_tree
 from guildhall.proofs.signatures import encode_public_key, sign_message
+from guildhall.system.loading_cache import LoadingCache
 
 SIGNING_INTERVAL_SECONDS = 300.0
 # New entries are hashed this often, so that signing itself has few left to hash.

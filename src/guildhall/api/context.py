@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 from guildhall.accounting.events import Change, Event, TokenIssued
 from guildhall.api.access import authorize_change
 from guildhall.api.breakdowns import BreakdownReader
-from guildhall.api.cache import LoadingCache
 from guildhall.api.checkpoint_signer import CheckpointSigner
 from guildhall.api.monitor import ClusterMonitor
 from guildhall.api.overload import ReadAdmission, RefusalPacer
@@ -23,6 +22,7 @@ from guildhall.ledger.keyspace.transactions import RevisionCondition
 from guildhall.ledger.keyspace.write_guard import WriteGuard
 from guildhall.ledger.months.treasury import Treasury
 from guildhall.proofs.signatures import derive_service_key
+from guildhall.system.loading_cache import LoadingCache
 from guildhall.transport.certificates import Authority
 
 

@@ -11,11 +11,11 @@ from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import StepRecord, compute_sha256, decode_record
 from guildhall.accounting.validation_draw import get_held_out_interval
-from guildhall.api.cache import LoadingCache
 from guildhall.errors import NotFoundError
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.schemas import HistoryPoint
+from guildhall.system.loading_cache import LoadingCache
 
 
 @dataclass(frozen=True)

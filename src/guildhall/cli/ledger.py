@@ -109,7 +109,9 @@ def restore_from_backup(
             err=True,
         )
     if lost_assets:
-        typer.echo(f"Warning: the backup lacks the probes or validation sets {lost_assets}.", err=True)
+        typer.echo(
+            f"Warning: the backup lacks the probes, validation sets or settlements {lost_assets}.", err=True
+        )
     typer.echo(f"Restored {config.name} to model version {head.model_version} with hash {head.hash}.")
     # A replica's configuration need not be part of a host directory.
     if ((host_directory := config_file.absolute().parent.parent) / HOST_FILE).is_file():
@@ -150,7 +152,8 @@ def _print_statuses(states: dict[str, Readiness]) -> None:
     statuses = (state.status for state in states.values() if state.status)
     for sha256 in sorted({sha256 for status in statuses for sha256 in status.lost_assets}):
         typer.echo(
-            f"Warning: every replica lacks the probe or validation set with sha256={sha256}. Upload it "
-            "again, or copy it from a backup or a replaced-* directory into one replica's store/assets.",
+            f"Warning: every replica lacks the probe, validation set or settlement with sha256={sha256}. "
+            "Upload the samples again, read the settlement, or copy the file from a backup or a replaced-* "
+            "directory into one replica's store/assets.",
             err=True,
         )

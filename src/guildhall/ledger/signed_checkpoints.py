@@ -1,7 +1,5 @@
 """The latest signed checkpoint in etcd, with its leaves and cosignatures. Earlier ones are not kept."""
 
-import zlib
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -31,10 +29,23 @@ COSIGNATURES = keys.PREFIX + "signed-checkpoints/cosignatures/"
 _COSIGNATURE_READ = keys.create_prefix_read(COSIGNATURES)
 
 
+class _StoredLeaf(msgspec.Struct, frozen=True, array_like=True):
+    """A Leaf in at most 229 bytes, which limits the member count. The settlements hold its amounts."""
+
+    member_id: str
+    # Empty until the member has keys.
+    signing_key: bytes
+    recovery_key: bytes
+    profile_version: int
+    profile_sha256: bytes
+    entries_sha256: bytes
+    credit: int
+    penalty: int
+
+
 class _StoredLeaves(msgspec.Struct, frozen=True):
     salt_seed: str
-    # Without their amounts, which the settlements hold. The size thus depends only on the member count.
-    leaves: Sequence[Leaf]
+    leaves: list[_StoredLeaf]
 
 
 class StoredCheckpoint(NamedTuple):
@@ -44,13 +55,38 @@ class StoredCheckpoint(NamedTuple):
 
 
 def encode_tree(tree: LeafTree) -> bytes:
-    leaves = [replace(leaf, amounts={}) for leaf in tree.leaves]
-    return zlib.compress(msgspec.json.encode(_StoredLeaves(tree.salt_seed, leaves)), level=1)
+    leaves = [
+        _StoredLeaf(
+            leaf.member_id,
+            bytes.fromhex(leaf.signing_key or ""),
+            bytes.fromhex(leaf.recovery_key or ""),
+            leaf.profile_version,
+            bytes.fromhex(leaf.profile_sha256),
+            bytes.fromhex(leaf.entries_sha256),
+            leaf.credit,
+            leaf.penalty,
+        )
+        for leaf in tree.leaves
+    ]
+    return msgspec.msgpack.encode(_StoredLeaves(tree.salt_seed, leaves))
 
 
 def decode_tree(data: bytes, amounts: SettledAmounts) -> LeafTree:
-    stored = msgspec.json.decode(zlib.decompress(data), type=_StoredLeaves)
-    leaves = [replace(leaf, amounts=amounts.get(leaf.member_id, {})) for leaf in stored.leaves]
+    stored = msgspec.msgpack.decode(data, type=_StoredLeaves)
+    leaves = [
+        Leaf(
+            member_id=leaf.member_id,
+            signing_key=leaf.signing_key.hex() or None,
+            recovery_key=leaf.recovery_key.hex() or None,
+            profile_version=leaf.profile_version,
+            profile_sha256=leaf.profile_sha256.hex(),
+            entries_sha256=leaf.entries_sha256.hex(),
+            credit=leaf.credit,
+            penalty=leaf.penalty,
+            amounts=amounts.get(leaf.member_id, {}),
+        )
+        for leaf in stored.leaves
+    ]
     return LeafTree(stored.salt_seed, leaves)
 
 

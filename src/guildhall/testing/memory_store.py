@@ -4,6 +4,8 @@ from collections.abc import Sequence
 
 from guildhall.errors import InvalidInputError
 from guildhall.ledger.keyspace.transactions import (
+    MAX_OPERATION_COUNT,
+    MAX_TRANSACTION_BYTES,
     Condition,
     Delete,
     Get,
@@ -13,9 +15,6 @@ from guildhall.ledger.keyspace.transactions import (
     RevisionCondition,
     TransactionResult,
 )
-
-_MAX_OPERATION_COUNT = 128
-_MAX_TRANSACTION_BYTES = 3 << 19
 
 
 class MemoryStore:
@@ -71,7 +70,7 @@ class MemoryStore:
 def _validate_size(success: Sequence[Operation], failure: Sequence[Operation]) -> None:
     operation_count = max(len(success), len(failure))
     byte_count = sum(len(put.key) + len(put.value) for put in (*success, *failure) if isinstance(put, Put))
-    if operation_count > _MAX_OPERATION_COUNT or byte_count > _MAX_TRANSACTION_BYTES:
+    if operation_count > MAX_OPERATION_COUNT or byte_count > MAX_TRANSACTION_BYTES:
         raise InvalidInputError(
             f"a transaction with operation_count={operation_count} and byte_count={byte_count} "
             "exceeds etcd's limits"

@@ -19,7 +19,8 @@ from guildhall.errors import ConflictError, NotFoundError
 
 group = OperationGroup("restores")
 
-MAX_BODY_BYTES = 4 << 20
+# One reconciliation must list every lost payment. This holds those of all members for a year.
+MAX_BODY_BYTES = 32 << 20
 
 
 @group.add_operation("GET", "/v1/restore", STAFF)

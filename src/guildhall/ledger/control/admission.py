@@ -12,8 +12,9 @@ from guildhall.ledger.control.restrictions import is_finite_restriction
 
 # A signed edit with 32 skill rules and the longest names has about 13,000 bytes.
 MAX_CHANGE_BYTES = 16384
-# A settlement lists every member, departed ones included, and must fit into one etcd request.
-MAX_MEMBER_COUNT = 3000
+# A signed checkpoint has a leaf for every member, departed ones included, and must fit into one etcd request.
+# tests/ledger/test_capacity_limits.py checks each limit against the bounds from which it derives.
+MAX_MEMBER_COUNT = 6000
 # An event is pending until a committed step embeds it, so pending events accumulate while training pauses.
 MAX_PENDING_EVENTS = 16384
 MAX_PENDING_PROFILE_EDITS = 2048
@@ -98,7 +99,7 @@ class ChangeAdmission:
         if len(control.members) > max(len(self._control.members), MAX_MEMBER_COUNT):
             raise InvalidInputError(
                 f"the ledger has member_count={len(self._control.members)}, departed ones included; "
-                f"the limit is {MAX_MEMBER_COUNT}, because a settlement must list them all"
+                f"the limit is {MAX_MEMBER_COUNT}, because a signed checkpoint must list them all"
             )
         is_full = self._is_full(get_member_id(change), isinstance(change, events.ProfileEdited))
         if change == _RESUMPTION:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.epochs import get_generation
-from guildhall.accounting.events import Change, Event
+from guildhall.accounting.events import Change, Event, list_event_assets
 from guildhall.accounting.months import Month
 from guildhall.accounting.records import Head
 from guildhall.errors import GuildhallError, RateLimitError, UnavailableError
@@ -32,6 +32,7 @@ from guildhall.ledger.training.leadership import LeaderStatus, decode_leader
 _MAX_APPEND_ATTEMPTS = 256
 # Keeps one stalled append from giving the next one a distant effective_step.
 _MAX_STEP_SLACK = 4
+_CALENDAR_READS = (Get(keys.CALENDAR), keys.create_prefix_read(keys.SETTLEMENT_DIGESTS))
 
 
 class _Append(Struct, frozen=True):
@@ -60,10 +61,17 @@ class LedgerView(Struct, frozen=True):
     calendar_revision: int = 0
     # The value of keys.ROLLBACK.
     rollback_reason: str | None = None
+    # By month. A month that an earlier release settled has none.
+    settlement_digests: dict[str, keys.SettlementDigest] = {}
 
     @property
     def open_month(self) -> str:
         return self.months[-1].month
+
+    def list_assets(self) -> list[str]:
+        """Return the SHA-256 of the assets that no committed record names."""
+        digests = self.settlement_digests.values()
+        return [*list_event_assets(self.pending_events), *(digest.sha256 for digest in digests)]
 
 
 class _LogState(Struct, frozen=True):
@@ -77,6 +85,7 @@ class _LogState(Struct, frozen=True):
     # Possibly older than revision, because an append does not read it.
     calendar: keys.Calendar = keys.Calendar(())
     calendar_revision: int = 0
+    settlement_digests: dict[str, keys.SettlementDigest] = {}
 
     def apply_result(self, result: TransactionResult) -> "_LogState | None":
         """result has the view read after this state's sequence. Return None after a trim or a restore."""
@@ -95,7 +104,13 @@ class _LogState(Struct, frozen=True):
             pending_events=known_events[len(known_events) - pending_count :],
         )
         if stored := result.values.get(keys.CALENDAR):
-            return replace(state, calendar=decode_calendar(result), calendar_revision=stored.mod_revision)
+            key_values = {key: each.value for key, each in result.values.items()}
+            return replace(
+                state,
+                calendar=decode_calendar(result),
+                calendar_revision=stored.mod_revision,
+                settlement_digests=keys.decode_settlement_digests(key_values),
+            )
         return state
 
 
@@ -211,6 +226,7 @@ class MetadataStore:
             revision=state.revision,
             calendar_revision=state.calendar_revision,
             rollback_reason=keys.get_rollback_reason(result),
+            settlement_digests=state.settlement_digests,
         )
         return [view] * len(requests)
 
@@ -225,7 +241,7 @@ class MetadataStore:
             is_calendar_unchanged = RevisionCondition(keys.CALENDAR, state.calendar_revision)
             previous_state = self._state
             result = await self._store.run_transaction(
-                [is_calendar_unchanged], reads, [*reads, Get(keys.CALENDAR)]
+                [is_calendar_unchanged], reads, [*reads, *_CALENDAR_READS]
             )
             if state := state.apply_result(result):
                 self._keep_newer_state(state, previous_state)

@@ -1,5 +1,7 @@
 """The keys of the ClusterConfiguration."""
 
+from collections.abc import Mapping
+
 import msgspec
 
 from guildhall.config.cluster import ClusterConfiguration, ConfigurationTracker
@@ -25,6 +27,14 @@ def create_version_condition(version: int) -> Condition:
     if version == 0:
         return RevisionCondition(VERSION_KEY, 0)
     return ValueCondition(VERSION_KEY, keys.encode_number(version))
+
+
+def create_incarnation_conditions(incarnations: Mapping[str, int]) -> list[Condition]:
+    """Return the conditions that no replica has restarted since it acknowledged a write."""
+    return [
+        ValueCondition(keys.INCARNATIONS + name, keys.encode_number(incarnation))
+        for name, incarnation in incarnations.items()
+    ]
 
 
 def create_configuration_writes(configuration: ClusterConfiguration) -> list[Put]:

@@ -26,7 +26,9 @@ ROLLBACK = FRONTIER + "rollback"
 CALENDAR = PREFIX + "calendar"
 EVENTS = PREFIX + "events/"
 INCARNATIONS = PREFIX + "incarnations/"
+# By month. The first holds the settlements of releases before 0.5.0, and the second a SettlementDigest.
 SETTLEMENTS = PREFIX + "settlements/"
+SETTLEMENT_DIGESTS = PREFIX + "settlement-digests/"
 # By first step; see months.earlier_totals. The values are derived and may be deleted.
 EARLIER_TOTALS = PREFIX + "earlier-totals/"
 ADJUSTMENTS = PREFIX + "adjustments/"
@@ -48,6 +50,15 @@ class Calendar(msgspec.Struct, frozen=True):
     months: tuple[Month, ...]
     # The last month must end before any reader is told which steps it contains.
     is_ending: bool = False
+
+
+class SettlementDigest(msgspec.Struct, frozen=True):
+    """Names the asset that holds a settlement. It is written in one transaction with the calendar."""
+
+    sha256: str
+    # With the month's steps and adjustments, these determine the settlement.
+    revenue_cents: int
+    rule_version: int
 
 
 def encode_number(number: int) -> bytes:
@@ -100,6 +111,15 @@ def decode_head(data: bytes) -> Head:
 
 def get_head(result: TransactionResult) -> Head:
     return decode_head(get_required(result, HEAD).value)
+
+
+def decode_settlement_digests(key_values: Mapping[str, bytes]) -> dict[str, SettlementDigest]:
+    """Return the digests among key_values, by month."""
+    return {
+        key.removeprefix(SETTLEMENT_DIGESTS): msgspec.json.decode(value, type=SettlementDigest)
+        for key, value in key_values.items()
+        if key.startswith(SETTLEMENT_DIGESTS)
+    }
 
 
 def create_initial_keys(head: Head, first_month: str) -> dict[str, bytes]:

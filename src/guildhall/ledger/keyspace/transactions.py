@@ -5,6 +5,10 @@ from typing import Literal, Protocol
 
 from msgspec import Struct
 
+# etcd's defaults for the operations in one branch of a transaction, and for a whole request.
+MAX_OPERATION_COUNT = 128
+MAX_TRANSACTION_BYTES = 3 << 19
+
 
 class ValueCondition(Struct, frozen=True):
     """Compares the key's value bytewise. False for a missing key, as in etcd."""
@@ -62,7 +66,7 @@ class TransactionStore(Protocol):
     ) -> TransactionResult:
         """Run success if all conditions hold and failure otherwise, atomically and linearizably.
 
-        A branch holds at most 128 operations and a transaction at most 1.5 MiB. The store may send the
+        MAX_OPERATION_COUNT and MAX_TRANSACTION_BYTES limit its size. The store may send the
         transaction to several endpoints, so it can execute more than once, also after this call returns.
         Every write must therefore falsify one of its own conditions, and a caller must recognize its own
         write in the failure branch. Raises UnavailableError when the outcome is unknown.

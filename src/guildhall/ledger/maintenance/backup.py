@@ -12,7 +12,6 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from guildhall.accounting.events import list_event_assets
 from guildhall.accounting.records import Head, RecordHeader, StepRecord, decode_record, decode_record_header
 from guildhall.errors import ConflictError, ExpiredError, GuildhallError, IntegrityError, InvalidInputError
 from guildhall.formats.documents import decode_document
@@ -107,9 +106,9 @@ async def _update_backup(metadata: MetadataStore, replicas: ReplicaClient, backu
             loss = f"the ledger lacks its model_version={state.model_version}"
             raise _create_history_error(backup_directory, loss)
         await writer.catch_up(head)
-        # A later view names every asset of the events that head does not embed yet.
+        # A later view names every settlement, and every asset of the events that head does not embed yet.
         view, later_state = await _read_latest_state(metadata, replicas)
-        assets = later_state.assets.union(list_event_assets(view.pending_events))
+        assets = later_state.assets.union(view.list_assets())
         history.repairs.unverified_assets |= assets
         history.update_retention(replace(view, head=head))
         await _copy_missing_files(history, writer, replicas, head)
@@ -122,8 +121,9 @@ async def _update_backup(metadata: MetadataStore, replicas: ReplicaClient, backu
     if lost_assets:
         raise IncompleteBackupError(
             f"{backup_directory} can restore model_version={head.model_version}, but it is incomplete: "
-            f"every replica lacks the probes or validation sets with sha256={sorted(lost_assets)}. Keep "
-            "older backups, and copy the files from one into a replica's store/assets, or upload them again"
+            "every replica lacks the probes, validation sets or settlements with "
+            f"sha256={sorted(lost_assets)}. Keep older backups, and copy the files from one into a replica's "
+            "store/assets. Uploading the same samples, or reading the settlement, also restores a file"
         )
     return head
 

@@ -7,7 +7,7 @@ import msgspec
 
 from guildhall.accounting.adjustments import Adjustment
 from guildhall.accounting.events import Event
-from guildhall.accounting.records import decode_record
+from guildhall.accounting.records import compute_sha256, decode_record
 from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.accounting.treasury_facts import TreasuryFacts, describe_lost_facts
 from guildhall.ledger.control.control_log import decode_events
@@ -65,11 +65,16 @@ def decode_pending_events(key_values: KeyValues) -> list[Event]:
 
 def _decode_treasury_facts(key_values: KeyValues) -> TreasuryFacts:
     calendar = msgspec.json.decode(key_values[keys.CALENDAR], type=keys.Calendar)
+    # A restored ledger can repeat, as an asset, a settlement that an earlier release stored in etcd.
+    sha256s = {
+        month: compute_sha256(keys.encode_value(settlement))
+        for month, settlement in _decode_values(key_values, keys.SETTLEMENTS, Settlement).items()
+    } | {month: digest.sha256 for month, digest in keys.decode_settlement_digests(key_values).items()}
     return TreasuryFacts(
         calendar.months,
         # A month that is ending may still end at an earlier head.
         0 if calendar.is_ending else keys.decode_head(key_values[keys.HEAD]).model_version,
-        _decode_values(key_values, keys.SETTLEMENTS, Settlement),
+        sha256s,
         {payout.payout_id: payout for payout in _decode_values(key_values, keys.PAYOUTS, Payout).values()},
     )
 

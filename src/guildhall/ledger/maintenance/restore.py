@@ -62,7 +62,10 @@ def restore_replica(backup_directory: Path, data_directory: Path) -> RestoredLed
             shutil.rmtree(destination.directory, ignore_errors=True)
             raise
         write_bootstrap(data_directory, add_initial_changes(manifest.key_values, [LedgerRestored()]))
-    assets = state.assets.union(list_event_assets(decode_pending_events(manifest.key_values)))
+    assets = state.assets.union(
+        list_event_assets(decode_pending_events(manifest.key_values)),
+        (digest.sha256 for digest in keys.decode_settlement_digests(manifest.key_values).values()),
+    )
     return RestoredLedger(manifest.head, lost_versions, state.control, sorted(assets - set(manifest.assets)))
 
 

@@ -20,8 +20,8 @@ from guildhall.ledger.keyspace.transactions import (
     ValueCondition,
 )
 
-# The settlement embeds the list, and must stay within etcd's limit on a request.
-MAX_LOG_BYTES = 256 << 10
+# An append writes the whole list in one transaction; see tests/ledger/test_capacity_limits.py.
+MAX_LOG_BYTES = 1 << 20
 # Reserved for each decision in force: its revocation, with the longest member_id and a reason of 60 bytes.
 REVOCATION_BYTES = 288
 

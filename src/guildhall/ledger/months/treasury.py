@@ -32,7 +32,6 @@ from guildhall.accounting.settlement import (
     create_payout,
     settle_totals,
     validate_revenue,
-    verify_total,
 )
 from guildhall.accounting.valuation import RULE_VERSION, list_rule_versions
 from guildhall.config.cluster import get_majority_size
@@ -49,7 +48,7 @@ from guildhall.ledger.keyspace.transactions import (
 )
 from guildhall.ledger.keyspace.write_guard import GuardedStore, WriteGuard
 from guildhall.ledger.months.adjustment_log import AdjustmentLog, append_adjustment, read_adjustments
-from guildhall.ledger.months.calendar import replace_calendar, start_month_end
+from guildhall.ledger.months.calendar import start_month_end
 from guildhall.ledger.months.lost_months import LostMonths, read_lost_months
 from guildhall.ledger.months.month_history import load_month_history
 from guildhall.ledger.months.pay_schedule import adopt_due_pay_rules
@@ -60,6 +59,7 @@ from guildhall.ledger.months.payout_table import (
     store_payments,
 )
 from guildhall.ledger.months.reconciliation import MonthReconciliation, create_paid_payouts
+from guildhall.ledger.months.settlement_store import SettlementStore
 from guildhall.ledger.replication.replica_client import ReplicaClient
 
 logger = logging.getLogger(__name__)
@@ -74,6 +74,7 @@ class Treasury:
         metadata: MetadataStore,
         replicas: ReplicaClient,
         guard: WriteGuard | None = None,
+        settlements: SettlementStore | None = None,
     ) -> None:
         self._store = GuardedStore(store, guard) if guard else store
         # For derived values, whose writes must not consume the guard.
@@ -81,10 +82,11 @@ class Treasury:
         self._guard = guard
         self._metadata = metadata
         self._replicas = replicas
+        self._settlements = settlements or SettlementStore(replicas)
 
     def bind_guard(self, guard: WriteGuard) -> "Treasury":
         """Return a treasury whose writes raise StaleReadError once guard has failed."""
-        return Treasury(self._unguarded_store, self._metadata, self._replicas, guard)
+        return Treasury(self._unguarded_store, self._metadata, self._replicas, guard, self._settlements)
 
     async def end_month(self, month: str) -> Month:
         """Fix the step range of month and open the next one, unless that has happened already."""
@@ -207,9 +209,10 @@ class Treasury:
 
     async def get_settlement(self, month: str) -> Settlement:
         """Raises NotFoundError unless month is settled."""
-        if not _is_settled(await self._metadata.read_view(), month):
+        view = await self._metadata.read_view()
+        if not _is_settled(view, month):
             raise NotFoundError(f"month={month} has no settlement")
-        return await self._read_settlement(month)
+        return await self._read_settlement(view, month)
 
     async def request_payout(self, month: str, member_id: str) -> Payout:
         """Record the member's one payout, and return it as due, even if it is paid by now.
@@ -248,7 +251,7 @@ class Treasury:
         if not _is_settled(view, month):
             return []
         stored = await self.list_payouts(month)
-        payouts = complete_payouts(await self._read_settlement(month), stored)
+        payouts = complete_payouts(await self._read_settlement(view, month), stored)
         return list(payouts.values()) if include_unrequested else [payouts[each.member_id] for each in stored]
 
     async def list_payouts(self, month: str) -> list[Payout]:
@@ -276,7 +279,7 @@ class Treasury:
         if may_have_lost_steps and revenue_cents is not None:
             table = table._replace(allows_differences=True)
         if current.is_settled:
-            settlement = await self._read_settlement(month)
+            settlement = await self._read_settlement(view, month)
             if revenue_cents is not None:
                 _require_revenue(settlement, revenue_cents)
         elif is_later:
@@ -339,7 +342,7 @@ class Treasury:
             view = await self._metadata.read_view()
         if current.state == "open":
             raise ConflictError(f"month={month} is still open; settling it now requires end_early")
-        return _require_revenue(await self._read_settlement(month), revenue_cents)
+        return _require_revenue(await self._read_settlement(view, month), revenue_cents)
 
     async def _adopt_due_pay_rules(self, view: LedgerView) -> None:
         # run_calendar retries after a rate limit.
@@ -369,27 +372,17 @@ class Treasury:
     async def _store_settlement(
         self, view: LedgerView, log: AdjustmentLog, settlement: Settlement, *writes: Put
     ) -> None:
-        """Write settlement and mark its month as settled, unless the calendar of view or log is outdated."""
-        months = tuple(
-            replace(month, is_settled=True) if month.month == settlement.month else month
-            for month in view.months
-        )
-        write = Put(keys.SETTLEMENTS + settlement.month, keys.encode_value(settlement))
-        await replace_calendar(
-            self._store,
-            keys.Calendar(view.months),
-            keys.Calendar(months),
-            write,
-            *writes,
-            conditions=[log.is_unchanged],
-        )
+        """Settle the month, unless the calendar of view, log or the replicas have changed."""
+        await self._settlements.store_settlement(self._store, view, settlement, log.is_unchanged, writes)
 
-    async def _read_settlement(self, month: str) -> Settlement:
-        key = keys.SETTLEMENTS + month
-        result = await self._store.run_transaction([], [Get(key)])
-        settlement = msgspec.json.decode(result.values[key].value, type=Settlement)
-        verify_total(settlement)
-        return settlement
+    async def _read_settlement(self, view: LedgerView, month: str) -> Settlement:
+        async def recompute(digest: keys.SettlementDigest) -> Settlement:
+            settled, adjustments = get_started_month(view.months, month), await self.list_adjustments(month)
+            return await self._compute_settlement(
+                view, settled, digest.revenue_cents, adjustments, digest.rule_version
+            )
+
+        return await self._settlements.read_settlement(self._store, view, month, recompute)
 
     async def _read_payable_settlement(self, month: str, member_id: str) -> tuple[Settlement, bool]:
         """Return the settlement of month, and whether the ledger was ever restored."""
@@ -398,7 +391,7 @@ class Treasury:
         view.control.get_member(member_id)
         if not _is_settled(view, month):
             raise ConflictError(f"month={month} is not settled, so it has no payouts yet")
-        return await self._read_settlement(month), view.control.restore.step is not None
+        return await self._read_settlement(view, month), view.control.restore.step is not None
 
     async def _store_payment(self, unpaid: Payout, payment_reference: str) -> Payout:
         """Record the transfer of the settled amount, and return it or an earlier payment."""

@@ -113,14 +113,18 @@ class ReplicaCore:
         # Set last, because it admits store_payloads.
         self.incarnation = incarnation
 
-    def check_epoch(self, epoch: int) -> int:
-        """Return the incarnation if epoch may store steps. Raises FencedError or UnavailableError."""
+    def get_incarnation(self) -> int:
         if self.incarnation is None:
             raise UnavailableError("the replica has not registered its incarnation in etcd")
+        return self.incarnation
+
+    def check_epoch(self, epoch: int) -> int:
+        """Return the incarnation if epoch may store steps. Raises FencedError or UnavailableError."""
+        incarnation = self.get_incarnation()
         # Another generation is a history that a restore abandoned, even if its epochs are higher.
         if epoch < self._epoch or get_generation(epoch) != get_generation(self._epoch):
             raise FencedError(f"epoch={epoch} was superseded by epoch={self._epoch}")
-        return self.incarnation
+        return incarnation
 
     def get_state(self, model_version: int) -> LedgerState | None:
         """Return the state if it is in memory. It is final only up to committed_version."""

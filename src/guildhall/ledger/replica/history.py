@@ -4,7 +4,6 @@ import functools
 from collections.abc import Callable
 
 from guildhall.accounting.entries import Entries, decode_entries
-from guildhall.accounting.events import list_event_assets
 from guildhall.accounting.records import Head, StepRecord, compute_sha256, decode_record, decode_record_header
 from guildhall.errors import ExpiredError, NotFoundError, NotRestoredError, UnavailableError
 from guildhall.ledger.control.metadata import LedgerView
@@ -78,7 +77,7 @@ class History:
         """Adopt the model versions and assets that view requires, including by its pending events."""
         self._restored_version = view.control.restore.step or 0
         # An asset stays listed while this replica lacks the step that has embedded its event.
-        self._pending_assets = self._pending_assets.union(list_event_assets(view.pending_events))
+        self._pending_assets = self._pending_assets.union(view.list_assets())
         self.retention = create_retention(view, self.get_committed_state())
 
     def is_expired(self, model_version: int) -> bool:

@@ -157,6 +157,11 @@ class ReplicaServer:
                 with self._guard_write():
                     await asyncio.to_thread(self._store.write_asset, data)
                 return None
+            case messages.PutSettlement(data):
+                incarnation = self._core.get_incarnation()
+                with self._report_write():
+                    await asyncio.to_thread(self._store.write_asset, data)
+                return incarnation
             case messages.GetAsset(sha256):
                 if asset := await run_read(lambda: self._store.read_asset(sha256), ReadCost.FILE):
                     return asset
@@ -205,11 +210,15 @@ class ReplicaServer:
                 self._catch_up_failure or f"{self._config.name} has not verified its history against etcd yet"
             ) from None
 
-    @contextlib.contextmanager
-    def _guard_write(self) -> Iterator[None]:
-        """Refuse the write at a storage limit, and report its failure as the pause reason."""
+    def _guard_write(self) -> contextlib.AbstractContextManager[None]:
+        """Like _report_write, but refuse the write at a storage limit."""
         if reason := self._capacity.get_limit_reason():
             raise UnavailableError(reason)
+        return self._report_write()
+
+    @contextlib.contextmanager
+    def _report_write(self) -> Iterator[None]:
+        """Report a failure of the write as the pause reason."""
         try:
             yield
         except OSError as error:

@@ -67,6 +67,10 @@ class ReplicaClient:
         await self._group.write_to_majority([messages.PutAsset(data)], NoneType)
         return compute_sha256(data)
 
+    async def put_settlement(self, data: bytes) -> dict[str, int]:
+        """Store data as an asset on a majority, even at their storage limits. Return their incarnations."""
+        return await self._group.write_to_majority([messages.PutSettlement(data)], int)
+
     async def get_asset(self, sha256: str) -> bytes:
         """Raises NotFoundError if every replica lacks the asset, or did when all were last reachable."""
         try:

@@ -36,6 +36,12 @@ class PutAsset(BaseRequest, frozen=True):
     data: bytes
 
 
+class PutSettlement(BaseRequest, frozen=True):
+    """The replica's incarnation, once data is a durable asset. The storage limits do not apply."""
+
+    data: bytes
+
+
 class GetAsset(BaseRequest, frozen=True):
     """The asset's bytes."""
 
@@ -134,7 +140,14 @@ ReadRequest = (
     | GetMemberEntries
 )
 ReplicaRequest = (
-    StorePayloads | AnnounceHead | PutAsset | GetAsset | GetIntactFrames | GetStatus | ReadRequest
+    StorePayloads
+    | AnnounceHead
+    | PutAsset
+    | PutSettlement
+    | GetAsset
+    | GetIntactFrames
+    | GetStatus
+    | ReadRequest
 )
 
 

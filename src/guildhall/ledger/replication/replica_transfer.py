@@ -15,7 +15,12 @@ import msgspec
 from msgspec import Struct
 
 from guildhall.errors import InvalidInputError, UnavailableError
-from guildhall.ledger.replication.replica_messages import PutAsset, ReplicaRequest, StorePayloads
+from guildhall.ledger.replication.replica_messages import (
+    PutAsset,
+    PutSettlement,
+    ReplicaRequest,
+    StorePayloads,
+)
 from guildhall.ledger.request_cost import attribute_cost
 from guildhall.transport.rpc import RpcClient
 from guildhall.transport.tls import PeerIdentity
@@ -120,7 +125,7 @@ class TransferServer:
     async def _answer_request(
         self, transfer_id: str, request: ReplicaRequest, peer: PeerIdentity
     ) -> Fragment:
-        if not isinstance(request, StorePayloads | PutAsset):
+        if not isinstance(request, StorePayloads | PutAsset | PutSettlement):
             self._read_tasks[transfer_id] = asyncio.current_task()
         response = bytearray()
         costs: list[float] = []

@@ -14,6 +14,7 @@ from guildhall.ledger.control import control_log
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.configuration import (
     CONFIGURATION_READ,
+    create_incarnation_conditions,
     create_version_condition,
     track_configuration,
 )
@@ -208,8 +209,7 @@ class Leadership:
                     "the configuration"
                 )
             conditions.append(create_version_condition(configuration.version))
-        for name, incarnation in incarnations.items():
-            conditions.append(ValueCondition(keys.INCARNATIONS + name, keys.encode_number(incarnation)))
+        conditions += create_incarnation_conditions(incarnations)
         writes = [Put(keys.HEAD, encode_stored_head(head))]
         last_sequence = head.control_sequence - added_event_count
         if added_event_count:

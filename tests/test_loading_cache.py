@@ -2,8 +2,8 @@ import asyncio
 
 import pytest
 
-from guildhall.api.cache import LoadingCache
 from guildhall.errors import UnavailableError
+from guildhall.system.loading_cache import LoadingCache
 
 
 class Loader:
