@@ -57,23 +57,35 @@ class Encoder:
         self, weights: FloatArray, batch: Batch, frozen_states: FloatArray, saves: bool
     ) -> tuple[FloatArray, Backpropagation]:
         """Return the activations and their backward pass, which requires saves and unchanged weights."""
+        states, backpropagate = self.run_token_layers(weights, batch, frozen_states, saves)
+        pooling = self._create_pooling_matrix(batch)
+
+        @np.errstate(all="ignore")
+        def run_backward(cut_gradient: FloatArray, gradient: FloatArray) -> None:
+            backpropagate(pooling.T @ cut_gradient, gradient)
+
+        return pooling @ states, run_backward
+
+    @np.errstate(all="ignore")
+    def run_token_layers(
+        self, weights: FloatArray, batch: Batch, frozen_states: FloatArray, saves: bool
+    ) -> tuple[FloatArray, Backpropagation]:
+        """Like run_adapted_layers, with one row per token. The backward pass overwrites its input."""
         states, lengths, records = frozen_states, batch.lengths.astype(np.int64), []
         for layer in self._adapted_layers:
             states, record = layer.run_forward(weights, states, lengths, saves)
             if saves:
                 records.append(record)
-        pooling = self._create_pooling_matrix(batch)
 
         @np.errstate(all="ignore")
-        def run_backward(cut_gradient: FloatArray, gradient: FloatArray) -> None:
-            state_gradient = pooling.T @ cut_gradient
+        def run_backward(state_gradient: FloatArray, gradient: FloatArray) -> None:
             for layer in reversed(self._adapted_layers):
                 is_first = layer is self._adapted_layers[0]
                 state_gradient = layer.run_backward(
                     weights, records.pop(), state_gradient, gradient, is_first
                 )
 
-        return pooling @ states, run_backward
+        return states, run_backward
 
     def _embed_tokens(self, batch: Batch) -> FloatArray:
         embeddings, mask, dtype = self._structure.embeddings, batch.create_mask(), self._kernels.dtype
