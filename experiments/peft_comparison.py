@@ -21,13 +21,13 @@ from msgspec.structs import replace
 from experiments.cpu_accounting import CpuCounter
 from experiments.datasets import read_clinc_examples
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.backends.selection import get_backend
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import ClusterSpec, MemberSpec
 from guildhall.config import Disclosure, FileSource
 from guildhall.data.batch import Batch
 from guildhall.data.examples import Example, encode_examples
 from guildhall.formats.weights import Vector, decode_weights
-from guildhall.learning.evaluation import LossEvaluator
 from guildhall.models.checkpoint import load_checkpoint
 from guildhall.models.factory import build_model
 from guildhall.models.modeling_guildhall import create_trunk
@@ -127,7 +127,7 @@ def train_on_cluster(
             counter = CpuCounter(cluster, root / "cpu")
             versions = list(_record_versions(cluster, counter, step_count, step_stride))
     test = encode_examples(spec, splits["test"])
-    passes = LossEvaluator(build_model(complete_options(spec)), test).passes
+    passes = get_backend(build_model(complete_options(spec))).bind_batch(test, np.ones(len(test)))
     for version, times, weights in versions:
         logits = _select_task_logits(torch.tensor(passes.compute_logits(weights)), test)
         _print_accuracy(version, times, logits, test)

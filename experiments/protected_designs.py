@@ -8,6 +8,7 @@ import functools
 import json
 import tempfile
 from pathlib import Path
+from typing import cast
 
 import msgspec
 import numpy as np
@@ -20,6 +21,7 @@ from experiments.protected_detector import TOKEN_LAYER_NAMES, compute_atoms, sco
 from experiments.protected_run_recovery import Corpus, MatchingPursuit, compute_row_basis
 from experiments.protected_training import Design, DesignTraining
 from experiments.step_recovery import MINILM_LAYER_NAMES, compute_mean_inputs, list_tokens
+from guildhall.backends.label_losses import LabelLosses
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.system.runtime import configure_allocator
@@ -89,10 +91,11 @@ def compute_recalls(corpus: Corpus, evidence: Tensor) -> list[float]:
 
 
 def evaluate_weights(evaluator: LossEvaluator, weights: Vector) -> dict[str, float]:
-    logits, batch = evaluator.passes.compute_logits(weights), evaluator.batch
+    passes, batch = cast(LabelLosses, evaluator.passes), evaluator.batch
+    logits = passes.compute_logits(weights)
     is_label, is_other_task = evaluator.model.mask_labels(batch.tasks, batch.labels)
     is_correct = np.where(is_other_task, -np.inf, logits).argmax(1) == is_label.argmax(1)
-    loss = evaluator.compute_cross_entropies(logits).mean()
+    loss = passes.compute_cross_entropies(logits).mean()
     return {"loss": float(loss), "accuracy": float(is_correct.mean())}
 
 

@@ -71,7 +71,7 @@ def assert_equals_centralized_backpropagation(model, batch):
     evaluator = LossEvaluator(model, batch)
     for dtype, tolerance in (np.float32, 1e-5), (np.float64, 1e-12):
         _, gradient = evaluator.passes.compute_gradient(weights.astype(dtype))
-        losses = evaluator.compute_cross_entropies(evaluator.passes.compute_logits(weights.astype(dtype)))
+        losses = evaluator.passes.compute_losses(weights.astype(dtype))
         assert compute_relative_error(gradient, expected_gradient) < tolerance
         assert losses.mean() == pytest.approx(expected_loss, abs=tolerance)
 

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from guildhall.data.batch import count_shared_samples, decode_batch, encode_batch, validate_batch
+from guildhall.data.batch import count_shared_samples, decode_batch, encode_batch
+from guildhall.data.kinds import validate_batch
 from guildhall.errors import InvalidInputError
 from tests.support.models import TEXT_SPEC, create_padded_batch
 

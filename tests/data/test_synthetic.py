@@ -5,7 +5,8 @@ import numpy as np
 import pytest
 
 from guildhall.config import SyntheticSource
-from guildhall.data.batch import count_shared_samples, encode_batch, validate_batch
+from guildhall.data.batch import count_shared_samples, encode_batch
+from guildhall.data.kinds import validate_batch
 from guildhall.data.synthetic import SyntheticDataset, create_cue_tokens, create_probe, create_validation_set
 from guildhall.errors import InvalidInputError
 from tests.support.models import STANDIN_SPEC, TEXT_SPEC

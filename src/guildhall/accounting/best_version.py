@@ -35,8 +35,12 @@ def compute_improvement(previous_losses: TaskLosses, losses: TaskLosses) -> floa
 
 
 def compute_untrained_losses(model: ModelSpec) -> TaskLosses:
-    """Return the losses of uniform predictions. Unlike math.log, Decimal.ln is equal on every platform."""
-    return tuple(float(Decimal(len(task.labels) or model.vocabulary_size).ln()) for task in model.tasks)
+    """Return the losses of uniform predictions, or 0 for a kind whose loss depends on its samples.
+
+    Unlike math.log, Decimal.ln is equal on every platform.
+    """
+    counts = [1 if task.needs_own_head else len(task.labels) or model.vocabulary_size for task in model.tasks]
+    return tuple(float(Decimal(count).ln()) for count in counts)
 
 
 class BestVersion(Struct, frozen=True):

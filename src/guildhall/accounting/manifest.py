@@ -32,25 +32,41 @@ def is_same_output(
 
 
 class Task(Struct, frozen=True, forbid_unknown_fields=True):
-    """The trunk outputs the logits of all tasks, concatenated in order."""
+    """data.kinds validates the fields that depend on the kind."""
 
     name: str
     labels: tuple[str, ...] = ()
-    # "masked-token" learns from unlabelled text, with one logit per token. UNSET is a classification task.
-    # It is not encoded, so older specs keep their bytes.
-    kind: Literal["masked-token"] | UnsetType = UNSET
+    # A key of data.kinds.KINDS. UNSET is classification, and is not encoded, so older specs keep their bytes.
+    kind: str | UnsetType = UNSET
     # Whether a labelled row that names no task belongs to this one, although several tasks have labels.
     is_default: bool | UnsetType = UNSET
+    # The lowest and the highest score of a regression task.
+    score_range: tuple[float, float] | UnsetType = UNSET
+    # The languages of a pair's first and second text, for files that name their languages.
+    languages: tuple[str, str] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
-        if self.is_default is True and self.is_masked:
+        if self.is_default is True and self.is_for_text:
             raise ValueError(f"task={self.name!r} has is_default=true, which requires labels")
-        if self.is_masked == bool(self.labels) or len(self.labels) == 1:
+        if not self.needs_own_head and (self.is_masked == bool(self.labels) or len(self.labels) == 1):
             raise ValueError(f"task={self.name!r} requires either two or more labels or kind='masked-token'")
+
+    @property
+    def kind_name(self) -> str:
+        return "classification" if self.kind is UNSET else self.kind
 
     @property
     def is_masked(self) -> bool:
         return self.kind == "masked-token"
+
+    @property
+    def is_for_text(self) -> bool:
+        """Whether the task learns from unlabelled text."""
+        return self.is_masked or self.kind_name.endswith("-language-model")
+
+    @property
+    def needs_own_head(self) -> bool:
+        return self.kind_name not in ("classification", "masked-token")
 
 
 class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
@@ -74,18 +90,19 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, d
     label_smoothing: Annotated[float, Meta(ge=0, le=0.5)] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
-        if len(names := [task.name for task in self.tasks if task.is_masked]) > 1:
-            raise ValueError(f"tasks={names} have kind='masked-token'; at most one may")
+        if len(names := [task.name for task in self.tasks if task.is_for_text]) > 1:
+            raise ValueError(f"tasks={names} learn from unlabelled text; at most one may")
+        if self.label_smoothing and any(task.needs_own_head for task in self.tasks):
+            raise ValueError("label_smoothing requires that all tasks are classification or 'masked-token'")
         if len(names := [task.name for task in self.tasks if task.is_default is True]) > 1:
             raise ValueError(f"tasks={names} have is_default=true; at most one may")
 
     @property
     def default_task_name(self) -> str:
         """The task of a labelled row that names none. Empty if such a row is invalid."""
-        labelled_tasks = [task for task in self.tasks if task.labels]
-        if len(labelled_tasks) == 1:
-            return labelled_tasks[0].name
-        return next((task.name for task in labelled_tasks if task.is_default is True), "")
+        names = [task.name for task in self.tasks if task.kind_name == "classification"]
+        only_name = names[0] if len(names) == 1 else ""
+        return next((task.name for task in self.tasks if task.is_default is True), only_name)
 
     @functools.cached_property
     def masked_task_index(self) -> int:
@@ -95,6 +112,25 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, d
     @functools.cached_property
     def has_masked_task(self) -> bool:
         return self.masked_task_index < len(self.tasks)
+
+    @functools.cached_property
+    def text_task_index(self) -> int:
+        """The task of unlabelled text. Without one, this is len(tasks)."""
+        return next((index for index, task in enumerate(self.tasks) if task.is_for_text), len(self.tasks))
+
+    @functools.cached_property
+    def has_text_task(self) -> bool:
+        return self.text_task_index < len(self.tasks)
+
+    @functools.cached_property
+    def has_task_heads(self) -> bool:
+        """If not, each sample has one label, and the trunk returns the logits of all tasks in one row."""
+        return any(task.needs_own_head for task in self.tasks)
+
+    @functools.cached_property
+    def requires_local_visits(self) -> bool:
+        """A split visit would send the targets, which may reveal the text."""
+        return self.has_masked_task or self.has_task_heads
 
 
 class Manifest(Struct, frozen=True, kw_only=True):

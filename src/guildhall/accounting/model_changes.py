@@ -64,7 +64,7 @@ def can_carry_rules(
         return False
     omitted_names = get_omitted_task_names(rules) & {task.name for task in manifest.model.tasks}
     # Nodes start to use their unlabelled text, which can have the subject of an omitted task.
-    if omitted_names and change.manifest.model.has_masked_task and not manifest.model.has_masked_task:
+    if omitted_names and change.manifest.model.has_text_task and not manifest.model.has_text_task:
         return False
     # Rows that name no task move to the new default task, or become valid.
     is_default_changed = change.manifest.model.default_task_name != manifest.model.default_task_name

@@ -64,7 +64,7 @@ def get_min_sample_count(spec: ModelSpec) -> int:
         _MINILM_OPTIONS,
     )
     is_measured = (is_default_standin or is_default_minilm) and not (
-        spec.has_masked_task or spec.label_smoothing
+        spec.requires_local_visits or spec.label_smoothing
     )
     return MIN_SAMPLE_COUNT if is_measured else UNMEASURED_MIN_SAMPLE_COUNT
 

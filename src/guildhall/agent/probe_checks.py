@@ -57,8 +57,8 @@ def describe_mismatch(probe: ReceivedProbe) -> str | None:
     """Return how probe.result differs from this node's evaluation, or None. A NaN is a difference."""
     # probe.evaluator would keep the buffers of this rare pass.
     evaluator = LossEvaluator(probe.evaluator.model, probe.evaluator.batch)
-    logits, gradient = evaluator.passes.compute_gradient(probe.weights.astype(np.float64))
-    losses, result = evaluator.compute_cross_entropies(logits), probe.result
+    losses, gradient = evaluator.passes.compute_gradient(probe.weights.astype(np.float64))
+    result = probe.result
     subject = f"step={probe.step}: the service's evaluation of skill={probe.skill!r}"
     if result.sample_losses.shape != losses.shape or not np.allclose(
         result.sample_losses, losses, rtol=FLOAT64_TOLERANCE, atol=FLOAT64_TOLERANCE

@@ -3,7 +3,7 @@
 Callers validate their inputs and choose the precision; a backend only computes.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
 import numpy as np
@@ -14,6 +14,8 @@ from guildhall.formats.weights import Vector
 
 # Of float32 or float64.
 FloatArray = NDArray[Any]
+# One element per sample, or a stack of such rows.
+Losses = NDArray[np.float64]
 # Activations or their gradient, with shape [sample_count, *cut_shape].
 CutTensor = NDArray[np.float32]
 # Maps the cut gradient to the encoder gradient, summed over samples. Call it at most once.
@@ -22,8 +24,23 @@ BackwardPass = Callable[[CutTensor], Vector]
 GradientWriter = Callable[[Vector], None]
 
 
-class BatchPasses(Protocol):
+class BatchLosses(Protocol):
     """A batch for repeated passes in evaluation mode. The dtype of weights selects the precision."""
+
+    def compute_losses(self, weights: FloatArray) -> Losses: ...
+
+    def compute_updated_losses(self, weights: Vector, updates: Sequence[Vector]) -> Losses:
+        """Return the float64 losses at the unrounded sum of weights and each update."""
+
+    def compute_gradient(self, weights: FloatArray) -> tuple[Losses, FloatArray]:
+        """Return the losses, and the gradient of their weighted sum."""
+
+    def measure_probe(self, weights: Vector) -> tuple[Losses, FloatArray, float]:
+        """Return compute_gradient in float64, and the largest error of a float32 logit."""
+
+
+class BatchPasses(Protocol):
+    """Like BatchLosses, for the logits of a model without task heads."""
 
     def compute_logits(self, weights: FloatArray) -> FloatArray:
         """Return an array of shape [sample_count, total_label_count]."""

@@ -6,8 +6,11 @@ from collections.abc import Callable
 
 from guildhall.backends.compiled import CompiledBackend
 from guildhall.backends.eager import EagerBackend
-from guildhall.backends.interface import Backend
+from guildhall.backends.interface import Backend, FloatArray
+from guildhall.backends.label_losses import LabelLosses
 from guildhall.backends.post_norm.backend import PostNormBackend
+from guildhall.backends.task_heads import TaskHeadBackend, TaskHeadLosses
+from guildhall.data.batch import Batch
 from guildhall.errors import InvalidInputError
 from guildhall.models.flat import FlatModel
 from guildhall.models.post_norm import PostNormEncoder
@@ -33,4 +36,13 @@ def get_backend(model: FlatModel) -> Backend:
     name = os.environ.get(BACKEND_VARIABLE) or "compiled"
     if name not in BACKENDS:
         raise InvalidInputError(f"{BACKEND_VARIABLE}={name!r} is not in {list(BACKENDS)}")
+    if model.spec.has_task_heads:
+        return TaskHeadBackend(model, permits_kernels=name == "compiled")
     return BACKENDS[name](model)
+
+
+def bind_losses(model: FlatModel, batch: Batch, sample_weights: FloatArray) -> LabelLosses | TaskHeadLosses:
+    """Return a BatchLosses. batch must be a completed set."""
+    if isinstance(backend := get_backend(model), TaskHeadBackend):
+        return TaskHeadLosses(backend, model, batch, sample_weights)
+    return LabelLosses(model.spec, batch, backend.bind_batch(batch, sample_weights))

@@ -1,6 +1,6 @@
 """Tokenized samples, in memory and in the stored form of validation sets and probes."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +12,8 @@ from guildhall.formats.batches import decode_batch_columns, encode_batch_columns
 Indexes = NDArray[np.int64]
 IntArray = NDArray[np.int32]
 
+_NO_TARGETS = np.zeros((0, 0), np.int32)
+
 
 @dataclass(frozen=True, eq=False)
 class Batch:
@@ -21,12 +23,15 @@ class Batch:
     # Indexes into ModelSpec.tasks, and into that task's labels.
     tasks: IntArray
     labels: IntArray
+    # What a task's kind needs besides a label; see data.kinds. It is empty if no task needs anything.
+    targets: IntArray = field(default_factory=lambda: _NO_TARGETS)
 
     def __len__(self) -> int:
         return len(self.tokens)
 
     def __getitem__(self, rows: slice | Indexes) -> "Batch":
-        return Batch(self.tokens[rows], self.lengths[rows], self.tasks[rows], self.labels[rows])
+        targets = self.targets[rows] if self.targets.size else self.targets
+        return Batch(self.tokens[rows], self.lengths[rows], self.tasks[rows], self.labels[rows], targets)
 
     def create_mask(self) -> NDArray[np.bool_]:
         """Return an array with the shape of tokens that is False at padding."""
@@ -35,6 +40,8 @@ class Batch:
 
 def encode_batch(batch: Batch) -> bytes:
     columns = {name: np.ascontiguousarray(column, np.int32) for name, column in vars(batch).items()}
+    if not batch.targets.size:
+        del columns["targets"]
     return encode_batch_columns(columns)
 
 
@@ -46,7 +53,7 @@ def decode_batch(data: bytes) -> Batch:
     except (TypeError, ValueError) as error:
         raise InvalidInputError(f"batch cannot be decoded: {error}") from error
     for name, column in columns.items():
-        expected_rank = 2 if name == "tokens" else 1
+        expected_rank = 2 if name in ("tokens", "targets") else 1
         has_expected_shape = column.ndim == expected_rank and column.shape[:1] == batch.tokens.shape[:1]
         if column.dtype != np.int32 or not has_expected_shape:
             raise InvalidInputError(
@@ -54,20 +61,6 @@ def decode_batch(data: bytes) -> Batch:
                 f"expected int32 with {expected_rank} dimensions and one row per sample"
             )
     return batch
-
-
-def validate_batch(spec: ModelSpec, batch: Batch) -> None:
-    """Raise InvalidInputError unless the model of spec can evaluate batch."""
-    if len(batch) == 0 or batch.tokens.shape[1] != spec.sequence_length:
-        raise InvalidInputError(
-            f"tokens have shape={batch.tokens.shape}; "
-            f"expected at least one row of sequence_length={spec.sequence_length}"
-        )
-    if batch.tokens.min() < 0 or batch.tokens.max() >= spec.vocabulary_size:
-        raise InvalidInputError(f"a token is outside [0, vocabulary_size={spec.vocabulary_size})")
-    if batch.lengths.min() < 1 or batch.lengths.max() > spec.sequence_length:
-        raise InvalidInputError(f"a length is outside [1, sequence_length={spec.sequence_length}]")
-    validate_targets(spec, batch.tasks, batch.labels)
 
 
 def validate_targets(spec: ModelSpec, tasks: IntArray, labels: IntArray) -> None:

@@ -49,7 +49,8 @@ def find_masked_rows(spec: ModelSpec, tasks: IntArray) -> Indexes:
 
 
 def find_labelled_rows(spec: ModelSpec, tasks: IntArray) -> Indexes:
-    return np.flatnonzero(tasks != spec.masked_task_index)
+    """Return the rows that are not unlabelled text."""
+    return np.flatnonzero(tasks != spec.text_task_index)
 
 
 def add_masks(spec: ModelSpec, batch: Batch) -> Batch:

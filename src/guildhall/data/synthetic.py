@@ -11,6 +11,7 @@ from guildhall.accounting.records import compute_sha256
 from guildhall.config import SyntheticSource
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.hashing import derive_seed, hash_counter
+from guildhall.data.kinds import complete_set, map_tasks
 from guildhall.data.masking import add_masks
 from guildhall.errors import InvalidInputError
 
@@ -28,6 +29,9 @@ CUES_PER_LABEL = 6
 CUE_PROBABILITY = 0.12
 # Lower tokens are so frequent in the background that they would be weak cues.
 FIRST_CUE_TOKEN = 200
+# The classes from which a task without labels derives its targets.
+UNLABELLED_CLASS_COUNT = 4
+MIN_SAMPLES_PER_TASK = 32
 
 
 class SyntheticDataset:
@@ -73,13 +77,18 @@ class SyntheticDataset:
             cue_draws *= lengths[:, None] / length
             is_padding = np.arange(length) >= lengths[:, None]
             cues[is_padding] = background[is_padding] = 0
+        is_cue = cue_draws < CUE_PROBABILITY
         batch = Batch(
-            tokens=np.where(cue_draws < CUE_PROBABILITY, cues, background).astype(np.int32),
+            tokens=np.where(is_cue, cues, background).astype(np.int32),
             lengths=lengths,
             tasks=tasks.astype(np.int32),
             labels=np.where(is_noisy, noisy_label_draw * label_counts, labels).astype(np.int32),
         )
-        return add_masks(self._spec, batch)
+        if not self._spec.has_task_heads:
+            return add_masks(self._spec, batch)
+        return map_tasks(
+            self._spec, batch, lambda kind, rows: kind.create_synthetic_samples(batch[rows], is_cue[rows])
+        )
 
     def _draw_uniform(self, indexes: Indexes, draw_count: int) -> NDArray[np.float64]:
         """Return numbers in [0, 1) with shape [len(indexes), draw_count]."""
@@ -108,7 +117,7 @@ def create_validation_set(
 ) -> Batch:
     """Return samples without label noise, drawn uniformly from all tasks."""
     source = SyntheticSource(seed=seed, sample_count=sample_count, min_length=min_length)
-    return SyntheticDataset(source, spec, "validation").read_batch(np.arange(sample_count))
+    return _read_set(source, spec, "validation")
 
 
 def create_probe(
@@ -119,12 +128,23 @@ def create_probe(
     source = SyntheticSource(
         seed=seed, sample_count=sample_count, min_length=min_length, task_weights=task_weights
     )
-    return SyntheticDataset(source, spec, f"probe-{task_index}").read_batch(np.arange(sample_count))
+    return _read_set(source, spec, f"probe-{task_index}")
+
+
+def _read_set(source: SyntheticSource, spec: ModelSpec, split: str) -> Batch:
+    """complete_set needs several samples of a task, so a small set is the start of a larger one."""
+    min_count = MIN_SAMPLES_PER_TASK * len(spec.tasks) if spec.has_task_heads else 0
+    larger = SyntheticDataset(
+        msgspec.structs.replace(source, sample_count=max(source.sample_count, min_count)), spec, split
+    )
+    return complete_set(spec, larger.read_batch(np.arange(larger.sample_count)))[: source.sample_count]
 
 
 def _count_cued_labels(tasks: tuple[Task, ...]) -> Indexes:
-    """All texts of a masked-token task have the same cues."""
-    return np.array([len(task.labels) or 1 for task in tasks], np.int64)
+    """All unlabelled texts have the same cues."""
+    return np.array(
+        [len(task.labels) or (1 if task.is_for_text else UNLABELLED_CLASS_COUNT) for task in tasks], np.int64
+    )
 
 
 def _normalize_source(source: SyntheticSource) -> SyntheticSource:

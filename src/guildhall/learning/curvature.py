@@ -10,6 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS
+from guildhall.backends.selection import bind_losses
+from guildhall.backends.task_heads import TaskHeadLosses
 from guildhall.data.batch import Batch, count_labels
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
@@ -37,10 +39,12 @@ def compute_curvature_direction(
     row_chances /= row_chances.sum()
     rows = generator.choice(len(samples), SAMPLES_PER_DIRECTION, p=row_chances)
     batch = samples[rows]
+    variances = row_weights[rows] / row_chances[rows] / len(rows)
+    if isinstance(passes := bind_losses(model, batch, variances), TaskHeadLosses):
+        return passes.draw_curvature_direction(weights, seed)
     label_counts = count_labels(model.spec)
     label_offsets = np.cumsum(label_counts) - label_counts
-    variances = row_weights[rows] / row_chances[rows] / len(rows)
-    all_logits = np.nan_to_num(LossEvaluator(model, batch).passes.compute_logits(weights))
+    all_logits = np.nan_to_num(passes.compute_logits(weights))
     for row, task in enumerate(batch.tasks):
         logits = all_logits[row, label_offsets[task] :][: label_counts[task]].astype(np.float64)
         probabilities = np.exp(logits - logits.max())

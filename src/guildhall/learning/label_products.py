@@ -67,9 +67,9 @@ def select_label_parameters(model: FlatModel) -> Vector:
     Text in a language that the model does not know would have the product of wrong labels.
     """
     mask = (np.arange(model.parameter_count) >= model.encoder_parameter_count).astype(np.float32)
-    if model.spec.has_masked_task:
+    if model.spec.has_text_task:
         texts = create_validation_set(model.spec, 0, 2)
-        texts.tasks[:], texts.labels[:] = model.spec.masked_task_index, 0
+        texts.tasks[:], texts.labels[:] = model.spec.text_task_index, 0
         # An initial weight of zero would hide the layers before it.
         weights = model.initial_weights + np.random.RandomState(0).uniform(0, 0.01, len(mask)).astype(
             np.float32
@@ -117,7 +117,7 @@ def run_control_visits(
     seed: int,
 ) -> LabelControls | None:
     """Build, but do not apply, the updates of batch with its own and with random labels."""
-    if not len(batch):
+    if not len(batch) or model.spec.has_task_heads:
         return None
     generator, scale = np.random.default_rng([seed, 1]), compute_scale(rates.policy, second_moment)
     random_batch = replace(

@@ -8,6 +8,7 @@ import torch
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.hashing import derive_seed
+from guildhall.data.kinds import list_kinds, refuse_draft_kinds
 from guildhall.data.masking import verify_mask_option
 from guildhall.errors import IntegrityError, InvalidInputError
 from guildhall.models.conformance import verify_conformance
@@ -31,6 +32,7 @@ def build_model(spec: ModelSpec) -> FlatModel:
 
 def build_new_model(spec: ModelSpec) -> FlatModel:
     """Like build_model, with the checks that must not stop a cooperative which already has the model."""
+    refuse_draft_kinds(spec)
     verify_mask_option(spec)
     return _build_verified_model(_encode_spec(spec), is_new=True)
 
@@ -74,6 +76,8 @@ def _verify_pretrained_model(encoded_spec: bytes, is_new: bool) -> None:
 @functools.lru_cache(maxsize=4)
 def _build_cached_model(encoded_spec: bytes) -> FlatModel:
     spec = msgspec.json.decode(encoded_spec, type=ModelSpec)
+    for kind in list_kinds(spec):
+        kind.validate_task()
     factory = _import_factory(spec.factory)
     torch.default_generator.manual_seed(derive_seed("initialization", spec.seed))
     module = factory(spec)

@@ -3,6 +3,7 @@
 import bisect
 import contextlib
 import copy
+import dataclasses
 import functools
 import itertools
 import math
@@ -100,10 +101,31 @@ class FlatModel:
     def run_trunk(
         self, weights: Tensor, activations: Tensor, tasks: IntArray, dropout_seed: int | None = None
     ) -> Tensor:
-        """Return float64 logits, [sample_count, total_label_count], -inf outside each sample's task."""
+        """Return float64 logits, [sample_count, total_label_count], -inf outside each sample's task.
+
+        With task heads, return the outputs of all heads.
+        """
         _, trunk = self._get_parts(weights.dtype)
         logits = trunk.run_forward(self.split_weights(weights), (activations,), dropout_seed)
+        if self.spec.has_task_heads:
+            return logits.double()
         return logits.double().masked_fill(torch.from_numpy(self._is_other_task[tasks]), -torch.inf)
+
+    def compute_states(self, weights: Tensor, batch: Batch, dropout_seed: int | None) -> Tensor:
+        """Return one state for each token of each sample, without the padding. Requires task heads."""
+        encoder, _ = self._get_parts(weights.dtype)
+        trimmed = dataclasses.replace(batch, tokens=batch.tokens[:, : batch.lengths.max()])
+        tokens, mask = (
+            torch.from_numpy(trimmed.tokens.astype(np.int64)),
+            torch.from_numpy(trimmed.create_mask()),
+        )
+        return encoder.run_forward(self.split_weights(weights), (tokens, mask, False), dropout_seed)[mask]
+
+    def run_head(
+        self, parameters: Sequence[Tensor], vectors: Tensor, task_index: int, dropout_seed: int | None
+    ) -> Tensor:
+        _, trunk = self._get_parts(parameters[0].dtype)
+        return trunk.run_forward(parameters, (vectors, task_index), dropout_seed)
 
     def mask_labels(self, tasks: IntArray, labels: IntArray) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
         """Return, for each logit, whether it is the label and whether it is of another task."""
@@ -117,7 +139,9 @@ class FlatModel:
                 validate_targets(self.spec, tasks, labels)
 
     def select_task_logits(self, logits: Tensor, task_index: int) -> Tensor:
-        """Return the columns of the output of run_trunk that belong to one task."""
+        """Return the columns of the output of run_trunk that belong to one task, or to any head."""
+        if self.spec.has_task_heads:
+            return logits
         return logits[:, torch.from_numpy(~self._is_other_task[task_index])]
 
     def _get_parts(self, dtype: torch.dtype) -> tuple["_Part", "_Part"]:
@@ -153,7 +177,7 @@ class _Part:
         return any(index <= last_index for index in self._indexes.values())
 
     def run_forward(
-        self, parameters: Sequence[Tensor], inputs: tuple[Tensor | None, ...], dropout_seed: int | None
+        self, parameters: Sequence[Tensor], inputs: tuple[object, ...], dropout_seed: int | None
     ) -> Tensor:
         """parameters is the result of FlatModel.split_weights."""
         attributes = {name: parameters[index] for name, index in self._indexes.items()}

@@ -17,6 +17,7 @@ from guildhall.errors import InvalidInputError
 from guildhall.models.masked_tokens import TokenPooling, create_task_trunk
 from guildhall.models.options import parse_options
 from guildhall.models.split import SplitModel, weight_tokens
+from guildhall.models.task_heads import TaskHeads, TiedTokenHead
 
 POSITION_STANDARD_DEVIATION = 0.3
 
@@ -37,9 +38,10 @@ class StandinOptions(Settings, frozen=True, kw_only=True):
 
 
 class TransformerBlock(nn.Module):
-    def __init__(self, options: StandinOptions) -> None:
+    def __init__(self, options: StandinOptions, is_causal: bool = False) -> None:
         super().__init__()
         self.head_count = options.head_count
+        self.is_causal = is_causal
         self.attention_norm = nn.LayerNorm(options.width)
         self.query_key_value = nn.Linear(options.width, 3 * options.width)
         self.attention_output = nn.Linear(options.width, options.width)
@@ -51,8 +53,10 @@ class TransformerBlock(nn.Module):
     def forward(self, states: Tensor, mask: Tensor | None) -> Tensor:
         projections = self.query_key_value(self.attention_norm(states))
         query, key, value = projections.unflatten(2, (3, self.head_count, -1)).permute(2, 0, 3, 1, 4)
-        key_mask = None if mask is None else mask[:, None, None, :]
-        attended = functional.scaled_dot_product_attention(query, key, value, key_mask)
+        key_mask = None if mask is None or self.is_causal else mask[:, None, None, :]
+        attended = functional.scaled_dot_product_attention(
+            query, key, value, key_mask, is_causal=self.is_causal
+        )
         states = states + self.dropout(self.attention_output(attended.transpose(1, 2).flatten(2)))
         hidden = functional.gelu(self.feed_forward_input(self.feed_forward_norm(states)))
         return torch.add(states, self.dropout(self.feed_forward_output(hidden)))
@@ -65,12 +69,17 @@ class StandinEncoder(nn.Module):
         self.pooling = TokenPooling(spec)
         self.embedding = nn.Embedding(spec.vocabulary_size, options.width).requires_grad_(False)
         self.positions = nn.Parameter(torch.empty(spec.sequence_length, options.width), requires_grad=False)
-        self.blocks = nn.ModuleList(TransformerBlock(options) for _ in range(options.block_count))
+        is_causal = any(task.kind == "causal-language-model" for task in spec.tasks)
+        self.blocks = nn.ModuleList(TransformerBlock(options, is_causal) for _ in range(options.block_count))
 
-    def forward(self, tokens: Tensor, mask: Tensor | None) -> Tensor:
-        states = self.embedding(tokens) + self.positions
+    def forward(self, tokens: Tensor, mask: Tensor | None, pools: bool = True) -> Tensor:
+        states: Tensor = self.embedding(tokens) + (
+            self.positions if pools else self.positions[: tokens.shape[1]]
+        )
         for block in self.blocks:
             states = block(states, mask)
+        if not pools:
+            return states
         if self.is_pooled:
             return self.pooling.pool_states(states, tokens, mask)
         return weight_tokens(states, mask)
@@ -97,11 +106,18 @@ class StandinTrunk(nn.Module):
 
 def create_standin(spec: ModelSpec) -> SplitModel:
     options = parse_options(spec, StandinOptions)
-    if spec.has_masked_task and options.cut != "pooled":
-        raise InvalidInputError(f"kind='masked-token' requires cut='pooled'; received cut={options.cut!r}")
+    if spec.requires_local_visits and options.cut != "pooled":
+        raise InvalidInputError(
+            f"every kind but classification requires cut='pooled'; received cut={options.cut!r}"
+        )
     encoder = StandinEncoder(spec, options)
     create_classifier = functools.partial(StandinTrunk, options)
-    trunk = create_task_trunk(spec, create_classifier, options.width, encoder.embedding.weight)
+    embeddings = encoder.embedding.weight
+    trunk = (
+        TaskHeads(spec, options.width, create_classifier, lambda: TiedTokenHead(options.width, embeddings))
+        if spec.has_task_heads
+        else create_task_trunk(spec, create_classifier, options.width, embeddings)
+    )
     model = SplitModel(encoder, trunk)
     # PyTorch's samplers depend on the instruction set. RandomState is stable across CPUs and NumPy versions.
     generator = np.random.RandomState(np.random.PCG64(derive_seed("standin", spec.seed)))
@@ -113,4 +129,6 @@ def create_standin(spec: ModelSpec) -> SplitModel:
                 bound = 1 / math.sqrt(layer.in_features)
                 for parameter in layer.parameters():
                     parameter.copy_(torch.from_numpy(generator.uniform(-bound, bound, parameter.shape)))
+    if isinstance(trunk, TaskHeads):
+        trunk.initialize_biases()
     return model

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 import torch
@@ -11,10 +12,11 @@ from torch.utils.checkpoint import set_checkpoint_early_stop
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.batch import Batch, count_labels
+from guildhall.data.kinds import list_kinds
 from guildhall.data.synthetic import create_validation_set
 from guildhall.errors import InvalidInputError
 from guildhall.models.flat import create_inputs
-from guildhall.models.split import SplitModel
+from guildhall.models.split import SplitModel, pool_tokens
 from guildhall.models.tensors import hash_tensor, list_tensors, list_trainable_parameters
 
 
@@ -22,6 +24,8 @@ def validate_module(module: SplitModel, spec: ModelSpec) -> None:
     """Raise InvalidInputError, naming the layer or tensor, unless traversal learning can train module."""
     _check_structure(module)
     samples = create_validation_set(spec, 0, 5)
+    if spec.has_task_heads:
+        _check_heads(module.eval(), spec, samples)
     # The two batches have only their first sample in common.
     batches = samples[np.array([0, 1, 2])], samples[np.array([0, 3, 4])]
     hashes = {name: hash_tensor(tensor) for name, tensor in list_tensors(module).items()}
@@ -55,11 +59,44 @@ def _check_interface(outputs: dict[str, Tensor], spec: ModelSpec) -> None:
         if name not in outputs or outputs[name].dtype != torch.float32:
             raise InvalidInputError(f"the {name} must return one float32 tensor with one row per sample")
     shape, expected_shape = tuple(outputs["trunk"].shape), (int(count_labels(spec).sum()),)
-    if shape != expected_shape:
+    if shape != expected_shape and not spec.has_task_heads:
         raise InvalidInputError(
             f"the trunk returns shape={shape} per sample; expected {expected_shape}, "
             "one logit for each label of each task"
         )
+
+
+@torch.no_grad()
+def _check_heads(module: SplitModel, spec: ModelSpec, samples: Batch) -> None:
+    """The other checks see only the pooled states and the concatenated outputs."""
+    lengths = np.maximum(1, spec.sequence_length // 2 - np.arange(len(samples), dtype=np.int32))
+    tokens, mask = create_inputs(replace(samples, lengths=lengths))
+    columns = slice(int(lengths.max()))
+    try:
+        vectors = module.encoder(tokens, mask)
+        trimmed_mask = None if mask is None else mask[:, columns]
+        states = module.encoder(tokens[:, columns], trimmed_mask, False)
+        outputs = [module.trunk(vectors, index) for index in range(len(spec.tasks))]
+    except TypeError as error:
+        raise InvalidInputError(
+            f"kinds={sorted({task.kind_name for task in spec.tasks})} require encoder(tokens, mask, pools) "
+            f"and trunk(vectors, task_index); see guildhall.models.task_heads: {error}"
+        ) from error
+    if states.shape != (*tokens[:, columns].shape, *vectors.shape[1:]) or not torch.allclose(
+        pool_tokens(states, trimmed_mask), vectors, rtol=1e-3, atol=1e-4
+    ):
+        raise InvalidInputError(
+            "encoder(tokens, mask, False) must return one state per token, whatever the padding, and "
+            "encoder(tokens, mask) their mean"
+        )
+    for kind, output in zip(list_kinds(spec), outputs, strict=True):
+        if output.shape[1:] != (count := kind.count_outputs() or vectors.shape[1],):
+            raise InvalidInputError(
+                f"the head of task={kind.task.name!r} returns shape={tuple(output.shape[1:])} per row; "
+                f"expected {(count,)}"
+            )
+    if not torch.equal(torch.cat(outputs, dim=1), module.trunk(vectors)):
+        raise InvalidInputError("trunk(vectors) must concatenate trunk(vectors, task_index) for all tasks")
 
 
 def _check_sample_independence(

@@ -1,0 +1,115 @@
+"""What depends on the kind of a task. See journal/task-kinds.md.
+
+Every loss is a weighted sum of cross-entropies. A kind says which states of the encoder its head reads, and
+what the head should predict. The backend derives the loss, its gradient and its curvature from that.
+
+API servers and indexing processes load these modules, so none of them may import PyTorch.
+"""
+
+from abc import ABC, abstractmethod
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting.manifest import ModelSpec, Task
+from guildhall.data.batch import Batch, Indexes, IntArray
+from guildhall.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from torch import Tensor
+
+HeadType = Literal["pooled", "token", "embedding", "vocabulary"]
+
+# Fills the elements of Batch.targets that a sample does not use.
+NO_TARGET = -1
+# The loss of this many targets in a text weighs as much as that of one label. A sample's loss is not divided
+# by its own length, so its update and its score grow with its targets.
+TARGETS_PER_LABEL = 8
+
+
+@dataclass(frozen=True, eq=False)
+class Readout:
+    """The predictions that the model makes for some samples of one task."""
+
+    # The encoder reads their tokens and lengths. The first rows belong to the samples, in order.
+    sequences: Batch
+    # Has the shape of sequences.tokens. The head receives the state of each true element, in row-major order.
+    # With None, it receives the mean state of each sequence.
+    is_read: NDArray[np.bool_] | None
+    # For each prediction, the index of its sample.
+    rows: Indexes
+    # For each prediction, a class index, or a row of class probabilities.
+    targets: NDArray[Any]
+    # The factor on each prediction's cross-entropy.
+    weight: float = 1.0
+
+
+class TaskKind(ABC):
+    """One task of one model. Each method receives only samples of that task."""
+
+    head_type: HeadType = "pooled"
+    # None if the kind takes no labels.
+    min_label_count: int | None = None
+    # The optional fields of Task that the kind reads.
+    option_names: tuple[str, ...] = ()
+    # If a visit's loss compares samples with each other, it does so within groups of at most this many.
+    visit_group_size: int | None = None
+
+    def __init__(self, spec: ModelSpec, task: Task) -> None:
+        self.spec = spec
+        self.task = task
+
+    def validate_task(self) -> None:
+        """Raise InvalidInputError unless the task's fields suit this kind."""
+        task, prefix = self.task, f"task={self.task.name!r} with kind={self.task.kind_name!r}"
+        if self.min_label_count is None and task.labels:
+            raise InvalidInputError(f"{prefix} takes no labels")
+        if len(task.labels) < (self.min_label_count or 0):
+            raise InvalidInputError(f"{prefix} requires at least {self.min_label_count} labels")
+        for name in "score_range", "languages":
+            if getattr(task, name) and name not in self.option_names:
+                raise InvalidInputError(f"{prefix} takes no {name}")
+
+    def count_outputs(self) -> int | None:
+        """Return the width of the head's output. None is the width of the encoder's states."""
+        return len(self.task.labels)
+
+    def list_initial_biases(self) -> list[float] | None:
+        """Return the biases of a new head's output layer, if uniform predictions are a poor start."""
+        return None
+
+    def get_target_width(self) -> int:
+        """Return how many columns of Batch.targets a sample uses."""
+        return 0
+
+    def has_valid_targets(self, samples: Batch) -> bool:
+        return True
+
+    def complete_set(self, samples: Batch) -> IntArray:
+        """Return the targets of a validation set or probe, where a loss may depend on no other sample."""
+        return samples.targets
+
+    @abstractmethod
+    def create_readout(self, samples: Batch, visit_seed: int | None) -> Readout:
+        """visit_seed is None for the samples of a completed set. Members recompute past visits with this."""
+
+    def compute_logits(self, outputs: "Tensor", readout: Readout) -> "Tensor":
+        """Convert the head's outputs to one row of logits for each prediction."""
+        return outputs
+
+    def randomize_targets(self, samples: Batch, generator: np.random.Generator) -> Batch | None:
+        """Return samples with wrong targets for the label test, or None if the text is its own target."""
+        return None
+
+    def create_synthetic_samples(self, samples: Batch, is_cue: NDArray[np.bool_]) -> Batch:
+        """Derive learnable targets from synthetic classes, which are in samples.labels, and their tokens."""
+        return samples
+
+
+class BinaryKind(TaskKind):
+    """Each output is the logit of an independent probability."""
+
+    def compute_logits(self, outputs: "Tensor", readout: Readout) -> "Tensor":
+        return outputs.reshape(-1, 1) * outputs.new_tensor([0, 1])

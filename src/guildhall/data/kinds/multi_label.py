@@ -1,0 +1,40 @@
+"""Any number of labels for a text. Column i of Batch.targets is 1 if the text has label i, and 0 if not."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.data.batch import Batch, IntArray
+from guildhall.data.kinds.base import BinaryKind, Readout
+
+
+class MultiLabel(BinaryKind):
+    min_label_count = 1
+
+    def list_initial_biases(self) -> list[float]:
+        """A new head expects one label per text, so its loss grows with the logarithm of the label count."""
+        return [-math.log(len(self.task.labels))] * len(self.task.labels)
+
+    def get_target_width(self) -> int:
+        return len(self.task.labels)
+
+    def has_valid_targets(self, samples: Batch) -> bool:
+        return bool(np.isin(self._get_flags(samples), (0, 1)).all())
+
+    def create_readout(self, samples: Batch, visit_seed: int | None) -> Readout:
+        rows = np.arange(len(samples)).repeat(len(self.task.labels))
+        return Readout(samples, None, rows, self._get_flags(samples).ravel())
+
+    def randomize_targets(self, samples: Batch, generator: np.random.Generator) -> Batch:
+        return replace(samples, targets=generator.permuted(self._get_flags(samples), axis=1))
+
+    def create_synthetic_samples(self, samples: Batch, is_cue: NDArray[np.bool_]) -> Batch:
+        # An odd class also has the label before it.
+        labels, indexes = samples.labels[:, None], np.arange(len(self.task.labels))
+        flags = (indexes == labels) | (indexes == labels - labels % 2)
+        return replace(samples, labels=np.zeros_like(samples.labels), targets=flags.astype(np.int32))
+
+    def _get_flags(self, samples: Batch) -> IntArray:
+        return samples.targets[:, : len(self.task.labels)]

@@ -1,0 +1,133 @@
+"""Two texts whose embeddings should be closer to each other than to those of other pairs.
+
+Batch.tokens has the first text. Batch.targets has rows of sequence_length tokens, padded with NO_TARGET: the
+second text, and then the negatives. Only a completed set has those, which makes each of its losses a function
+of one sample. In a visit, the negatives are the texts of the visit's other pairs.
+"""
+
+from dataclasses import dataclass, field, replace
+from typing import TYPE_CHECKING
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.data.batch import Batch, Indexes, IntArray
+from guildhall.data.kinds.base import NO_TARGET, Readout, TaskKind
+from guildhall.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from torch import Tensor
+
+# Each costs a pass of the encoder in every evaluation. Similar texts let few of them suffice.
+NEGATIVE_COUNT = 2
+# A pair's negatives are chosen among this many of the following pairs.
+CANDIDATE_COUNT = 64
+# Gives a probability of exactly 0. Unlike infinity, it can be multiplied by 0.
+EXCLUDED_LOGIT = -1e4
+
+
+@dataclass(frozen=True, eq=False)
+class PairReadout(Readout):
+    """Prediction i compares sequence i with the sequences in row i of candidates, unless is_excluded."""
+
+    candidates: Indexes = field(kw_only=True)
+    is_excluded: NDArray[np.bool_] = field(kw_only=True)
+
+
+class PairEmbedding(TaskKind):
+    head_type = "embedding"
+    option_names = ("languages",)
+    visit_group_size = 64
+
+    def count_outputs(self) -> None:
+        return None
+
+    def get_target_width(self) -> int:
+        return (1 + NEGATIVE_COUNT) * self.spec.sequence_length
+
+    def has_valid_targets(self, samples: Batch) -> bool:
+        texts = self._get_texts(samples)
+        is_token = texts != NO_TARGET
+        return bool(
+            ((texts >= NO_TARGET) & (texts < self.spec.vocabulary_size)).all()
+            and is_token[:, :, 0].all()
+            and (is_token[:, :, :-1] >= is_token[:, :, 1:]).all()
+        )
+
+    def complete_set(self, samples: Batch) -> IntArray:
+        """Choose the second texts that share the most tokens with a pair's own, without being equal to it."""
+        texts = self._get_texts(samples).copy()
+        token_sets = [set(text.tolist()) for text in texts[:, 0]]
+        first_keys, second_keys = _number_texts(samples.tokens), _number_texts(texts[:, 0])
+        for row, tokens in enumerate(token_sets):
+            others = (row + np.arange(1, len(samples))[:CANDIDATE_COUNT]) % len(samples)
+            others = others[
+                (first_keys[others] != first_keys[row]) & (second_keys[others] != second_keys[row])
+            ]
+            if not len(others):
+                raise InvalidInputError(
+                    f"task={self.task.name!r} compares each pair with others, but none of the "
+                    f"{CANDIDATE_COUNT} pairs after its pair {row + 1} differs from that in both texts"
+                )
+            overlaps = [len(tokens & token_sets[each]) / len(tokens | token_sets[each]) for each in others]
+            nearest = others[np.argsort(np.negative(overlaps), kind="stable")]
+            texts[row, 1:] = texts[np.resize(nearest, NEGATIVE_COUNT), 0]
+        return texts.reshape(len(samples), -1)
+
+    def create_readout(self, samples: Batch, visit_seed: int | None) -> PairReadout:
+        count, rows = len(samples), np.arange(len(samples))
+        texts = self._get_texts(samples)
+        if visit_seed is None:
+            candidates = count + np.arange(count * texts.shape[1]).reshape(count, -1)
+            return PairReadout(
+                _append_texts(samples, texts.reshape(-1, texts.shape[2])),
+                None,
+                rows,
+                np.zeros(count, np.int64),
+                candidates=candidates,
+                is_excluded=np.zeros(candidates.shape, np.bool_),
+            )
+        # A repeated text makes another pair's text a correct answer too.
+        first_keys, second_keys = _number_texts(samples.tokens), _number_texts(texts[:, 0])
+        is_repeat = (first_keys[:, None] == first_keys) | (second_keys[:, None] == second_keys)
+        np.fill_diagonal(is_repeat, False)
+        # Each text of a pair predicts the other.
+        return PairReadout(
+            _append_texts(samples, texts[:, 0]),
+            None,
+            np.tile(rows, 2),
+            np.tile(rows, 2),
+            0.5,
+            candidates=np.repeat([count + rows, rows], count, axis=0),
+            is_excluded=np.tile(is_repeat, (2, 1)),
+        )
+
+    def compute_logits(self, outputs: "Tensor", readout: Readout) -> "Tensor":
+        assert isinstance(readout, PairReadout)
+        prediction_indexes = np.arange(len(readout.rows))[:, None]
+        logits = (outputs[: len(readout.rows)] @ outputs.T)[prediction_indexes, readout.candidates]
+        return logits + outputs.new_tensor(readout.is_excluded * EXCLUDED_LOGIT)
+
+    def randomize_targets(self, samples: Batch, generator: np.random.Generator) -> Batch:
+        return replace(samples, targets=np.roll(samples.targets, 1, axis=0))
+
+    def create_synthetic_samples(self, samples: Batch, is_cue: NDArray[np.bool_]) -> Batch:
+        # The second text has every other token of the first, and the next token index in between.
+        shifts = np.arange(self.spec.sequence_length) % 2 * ~is_cue
+        tokens = (samples.tokens + shifts) % self.spec.vocabulary_size
+        targets = np.where(samples.create_mask(), tokens, NO_TARGET)
+        return replace(samples, labels=np.zeros_like(samples.labels), targets=targets)
+
+    def _get_texts(self, samples: Batch) -> IntArray:
+        return samples.targets[:, : self.get_target_width()].reshape(len(samples), 1 + NEGATIVE_COUNT, -1)
+
+
+def _number_texts(texts: IntArray) -> Indexes:
+    """Return numbers that are equal for equal rows of texts."""
+    return np.unique(texts, axis=0, return_inverse=True)[1].ravel()
+
+
+def _append_texts(samples: Batch, texts: IntArray) -> Batch:
+    lengths = np.concatenate([samples.lengths, (texts != NO_TARGET).sum(1, dtype=np.int32)])
+    tasks = np.full(len(lengths), samples.tasks[0])
+    return Batch(np.concatenate([samples.tokens, texts.clip(0)]), lengths, tasks, np.zeros_like(tasks))

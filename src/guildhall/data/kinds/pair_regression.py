@@ -1,0 +1,55 @@
+"""A score for a pair of texts in one sequence.
+
+Column 0 of Batch.targets has the score's position in score_range, from 0 to SCORE_STEPS. The head predicts
+that position as a probability, so the loss does not depend on the score's unit.
+"""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.data.batch import Batch
+from guildhall.data.kinds.base import BinaryKind, Readout
+from guildhall.errors import InvalidInputError
+
+SCORE_STEPS = 1_000_000
+# A constant prediction of evenly spread scores then has about the loss of a guess between two labels.
+LOSS_WEIGHT = 4.0
+
+
+class PairRegression(BinaryKind):
+    option_names = ("score_range",)
+
+    def validate_task(self) -> None:
+        super().validate_task()
+        low, high = self.task.score_range or (0, 0)
+        if not 0 < high - low < math.inf:
+            raise InvalidInputError(
+                f"task={self.task.name!r} with kind={self.task.kind_name!r} requires score_range=[low, high] "
+                "with finite numbers and low < high"
+            )
+
+    def count_outputs(self) -> int:
+        return 1
+
+    def get_target_width(self) -> int:
+        return 1
+
+    def has_valid_targets(self, samples: Batch) -> bool:
+        return bool(((samples.targets[:, 0] >= 0) & (samples.targets[:, 0] <= SCORE_STEPS)).all())
+
+    def create_readout(self, samples: Batch, visit_seed: int | None) -> Readout:
+        fractions = samples.targets[:, 0] / SCORE_STEPS
+        targets = np.stack([1 - fractions, fractions], axis=1)
+        return Readout(samples, None, np.arange(len(samples)), targets, LOSS_WEIGHT)
+
+    def randomize_targets(self, samples: Batch, generator: np.random.Generator) -> Batch:
+        return replace(
+            samples, targets=generator.integers(SCORE_STEPS + 1, size=(len(samples), 1), dtype=np.int32)
+        )
+
+    def create_synthetic_samples(self, samples: Batch, is_cue: NDArray[np.bool_]) -> Batch:
+        targets = SCORE_STEPS // (1 + samples.labels[:, None]) ** 2
+        return replace(samples, labels=np.zeros_like(samples.labels), targets=targets)
