@@ -28,7 +28,7 @@ from guildhall.formats.wire.agent_messages import (
 from guildhall.formats.wire.step_messages import MemberState
 from guildhall.learning.exclusion import omit_tasks
 from guildhall.learning.planner import get_sample_indexes
-from guildhall.learning.traversal import EncoderPass, run_local_visit, run_trunk
+from guildhall.learning.traversal import EncoderPass, is_computed_by_node, run_local_visit, run_trunk
 from guildhall.models.flat import FlatModel
 from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.transport.tls import PeerIdentity
@@ -130,7 +130,7 @@ class _NodeVisit:
             return EmptyReply(attempt.key)
         rows = find_labelled_rows(model.spec, batch.tasks)
         gradient = None
-        if len(rows) < len(batch):
+        if is_computed_by_node(model, len(rows), len(batch)):
             activations, gradient = run_local_visit(model, self._weights, batch, seed)
         else:
             self._encoder_pass = EncoderPass(model, self._weights[:encoder_size], batch, seed)

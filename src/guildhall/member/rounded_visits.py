@@ -8,7 +8,13 @@ from guildhall.codecs.visits import create_parameter_codecs
 from guildhall.data.batch import Batch
 from guildhall.formats.entries import Codec
 from guildhall.formats.weights import Vector
-from guildhall.learning.traversal import EncoderPass, run_node_visit, run_trunk, run_visit
+from guildhall.learning.traversal import (
+    EncoderPass,
+    is_computed_by_node,
+    run_node_visit,
+    run_trunk,
+    run_visit,
+)
 from guildhall.models.flat import FlatModel
 
 
@@ -37,9 +43,9 @@ def repeat_visit(
         node_part = forward_pass.run_backward(cut_gradient)
     else:
         activations, node_part = run_node_visit(model, node_weights, batch, dropout_seed)
-        is_labelled = len(activations) == len(batch)
+        is_whole = is_computed_by_node(model, len(activations), len(batch))
         worker_part = (
-            run_trunk(model, weights, activations, *targets)[1] if is_labelled else np.zeros_like(weights)
+            np.zeros_like(weights) if is_whole else run_trunk(model, weights, activations, *targets)[1]
         )
         worker_part[:size] = 0
     node_codec = codecs.encoder if len(node_part) == size else codecs.model

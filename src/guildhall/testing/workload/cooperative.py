@@ -34,7 +34,7 @@ def create_cluster_spec(workload: Workload) -> ClusterSpec:
         model=ModelSpec(
             factory=workload.model_factory,
             options=workload.model_options,
-            tasks=SYNTHETIC_TASKS,
+            tasks=workload.list_tasks(),
             tokenizer=workload.tokenizer,
             vocabulary_size=workload.vocabulary_size,
             sequence_length=workload.sequence_length,

@@ -6,7 +6,7 @@ from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, field
 
-from guildhall.accounting.manifest import Identifier, TrainingPolicy
+from guildhall.accounting.manifest import Identifier, Task, TrainingPolicy
 from guildhall.config import PositiveInt, Region, Seconds, Settings
 from guildhall.data.synthetic import SYNTHETIC_TASKS
 from guildhall.formats.entries import MAX_TOTAL_RULE_COUNT
@@ -210,6 +210,8 @@ class Workload(Settings, frozen=True, kw_only=True):
     sequence_length: PositiveInt = 32
     # When set, samples have from this many to sequence_length tokens.
     min_sample_length: PositiveInt | None = None
+    # Each replaces the synthetic task of the same name, for example with another kind.
+    replaced_tasks: tuple[Task, ...] = ()
     model_factory: str = "standin"
     # The factory "huggingface" loads the pretrained model of this name. Samples remain synthetic tokens.
     tokenizer: str = "hashing"
@@ -232,6 +234,12 @@ class Workload(Settings, frozen=True, kw_only=True):
         names = [cohort.name for cohort in self.cohorts]
         if len(set(names)) < len(names):
             raise ValueError(f"cohort names must be distinct; received {names}")
+        task_names = [task.name for task in SYNTHETIC_TASKS]
+        if unknown_names := [task.name for task in self.replaced_tasks if task.name not in task_names]:
+            raise ValueError(f"replaced_tasks has the names {unknown_names}, which are not in {task_names}")
+
+    def list_tasks(self) -> tuple[Task, ...]:
+        return tuple({task.name: task for task in (*SYNTHETIC_TASKS, *self.replaced_tasks)}.values())
 
     @property
     def has_partitions(self) -> bool:
