@@ -40,7 +40,7 @@ from guildhall.data.tokenizer import pin_revision
 from guildhall.errors import InvalidInputError, UnavailableError
 from guildhall.formats.versions import ADMIN_DIRECTORY_FORMAT
 from guildhall.ledger.client import LedgerClient
-from guildhall.models.options import complete_options
+from guildhall.models.options import complete_options, uses_masks
 from guildhall.system.output_directory import create_output_directory
 from guildhall.transport.certificates import Authority, write_secret
 
@@ -141,7 +141,7 @@ def complete_new_model(model: ModelSpec) -> ModelSpec:
 
 def complete_existing_model(model: ModelSpec, previous: ModelSpec) -> ModelSpec:
     """Return model with the options, revision and default task that were added when previous was created."""
-    model = complete_options(carry_default_task(model, previous), previous.options, previous.has_masked_task)
+    model = complete_options(carry_default_task(model, previous), previous.options, uses_masks(previous))
     return pin_revision(model) if model.revision else replace(model, revision=previous.revision)
 
 

@@ -8,7 +8,7 @@ import collections
 import contextlib
 import json
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +29,11 @@ REMOTE_KERNEL_MODEL_TYPES = ("mra", "rwkv", "yoso")
 # Constants that earlier versions of transformers saved.
 OBSOLETE_TENSOR_SUFFIXES = (".position_ids", ".token_type_ids", ".attn.bias", ".masked_bias", ".inv_freq")
 MAX_LISTED_NAME_COUNT = 3
+# By task kind, the class that also loads the pretrained head.
+LANGUAGE_MODEL_CLASSES = {
+    "masked-language-model": transformers.AutoModelForMaskedLM,
+    "causal-language-model": transformers.AutoModelForCausalLM,
+}
 
 
 @dataclass(frozen=True)
@@ -39,6 +44,9 @@ class Checkpoint:
     missing_names: list[str]
     # Tensors of the files that backbone lacks, including those of task heads.
     unused_names: list[str]
+    # backbone with its head, if a task needs that, and the tensors of that head that the files lack.
+    language_model: transformers.PreTrainedModel | None = None
+    missing_head_names: list[str] = field(default_factory=list)
 
     def verify_weights(self) -> None:
         """Raise InvalidInputError unless every weight has a finite value from the files."""
@@ -49,9 +57,19 @@ class Checkpoint:
                 f"its weights lack the tensors {_format_names(self.missing_names)}, which would be "
                 f"random{hint}; save the model itself, without a wrapper or adapters, with save_pretrained",
             )
-        parameters = self.backbone.named_parameters()
+        parameters = (self.language_model or self.backbone).named_parameters()
         if names := [name for name, parameter in parameters if not parameter.isfinite().all()]:
             raise _create_error(self.name, f"the tensors {_format_names(names)} contain NaN or infinity")
+
+    def verify_head(self, permits_new_head: bool) -> None:
+        """Raise InvalidInputError if the language model's head would start with random weights."""
+        if self.missing_head_names and not permits_new_head:
+            raise _create_error(
+                self.name,
+                f"its weights lack the language model's head {_format_names(self.missing_head_names)}, which "
+                "would be random; use a model that was saved with its head, or, for "
+                "kind='masked-language-model', set the option new_language_head=true",
+            )
 
     def verify_architecture(self) -> None:
         """Raise InvalidInputError if the files describe another function than backbone computes."""
@@ -136,11 +154,13 @@ def load_checkpoint(spec: ModelSpec) -> Checkpoint:
     transformers.logging.disable_progress_bar()
     transformers.logging.disable_default_handler()
     transformers.logging.enable_propagation()
+    text_kind = spec.tasks[spec.text_task_index].kind_name if spec.has_text_task else ""
+    model_class = LANGUAGE_MODEL_CLASSES.get(text_kind, transformers.AutoModel)
     with _report_errors(name):
         settings = {} if _has_local_adapter(name, revision) else _read_settings(name, revision)
         attention = settings.get("_attn_implementation") or settings.get("attn_implementation")
         attention = attention if attention in LOCAL_ATTENTION_IMPLEMENTATIONS else None
-        backbone, report = transformers.AutoModel.from_pretrained(
+        model, report = model_class.from_pretrained(
             # After an interrupted download, only loading by name fetches the missing files.
             _find_local_directory(name, revision) or name,
             revision=revision,
@@ -161,10 +181,19 @@ def load_checkpoint(spec: ModelSpec) -> Checkpoint:
         raise _create_error(
             name, f"{tensor=} has shape={tuple(shape)}, but {CONFIG_NAME} requires {tuple(expected_shape)}"
         )
+    has_head = text_kind in LANGUAGE_MODEL_CLASSES
+    backbone, prefix = (model.base_model, f"{model.base_model_prefix}.") if has_head else (model, "")
     # The pooler is unused, and where a checkpoint omits it, its random weights would enter the digest.
     backbone.pooler = None
-    missing_names = sorted(backbone.state_dict().keys() & report["missing_keys"])
-    return Checkpoint(name, backbone, missing_names, sorted(report["unexpected_keys"]))
+    missing_names = sorted(model.state_dict().keys() & report["missing_keys"])
+    return Checkpoint(
+        name,
+        backbone,
+        [each for each in missing_names if each.startswith(prefix)],
+        sorted(report["unexpected_keys"]),
+        model if has_head else None,
+        [each for each in missing_names if not each.startswith(prefix)],
+    )
 
 
 def _get_name(spec: ModelSpec) -> str:

@@ -1,4 +1,4 @@
-"""A frozen pretrained Hugging Face encoder with trainable LoRA adapters, mean pooling and an MLP trunk."""
+"""A frozen pretrained Hugging Face encoder with trainable LoRA adapters, and a trunk for its tasks."""
 
 import functools
 from collections.abc import Callable
@@ -10,6 +10,7 @@ from torch import Tensor, nn
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.config import PositiveInt, Settings
+from guildhall.data.pretrained_inputs import Pooling, find_segment_separator
 from guildhall.errors import InvalidInputError
 from guildhall.models.masked_tokens import TokenPooling, create_task_trunk
 from guildhall.models.options import DEFAULT_ADAPTED_LAYER_COUNT, parse_options
@@ -20,14 +21,17 @@ from guildhall.models.post_norm import (
     PostNormLayer,
     PostNormStructure,
     Projection,
+    compute_token_types,
 )
 from guildhall.models.split import SplitModel
+from guildhall.models.task_heads import TaskHeads
 
 try:
     import peft
     import transformers
 
     from guildhall.models.checkpoint import Checkpoint, load_checkpoint, verify_files, verify_tensors
+    from guildhall.models.language_head import LanguageHead, is_causal, verify_head
     from guildhall.models.modeling_guildhall import QUERY_AND_VALUE_NAMES, create_trunk
 except ImportError as error:
     raise ImportError(f"{error}; run pip install 'guildhall[huggingface]'") from error
@@ -53,30 +57,46 @@ class LoraOptions(Settings, frozen=True, kw_only=True):
     trunk_width: PositiveInt = 128
     # Read by data.masking.get_mask_token.
     mask_token_index: int | None = None
+    # Read by data.pretrained_inputs.get_pooling.
+    embedding_pooling: Pooling = "mean"
+    # Lets a masked language model train a head that its checkpoint lacks. It is off because such a head needs
+    # far more text than a cooperative has; set it if the other tasks need this encoder. See
+    # journal/task-heads.md.
+    new_language_head: bool = False
 
 
 class PretrainedEncoder(PostNormEncoder):
-    def __init__(self, checkpoint: Checkpoint, pooling: TokenPooling, permits_dropout: bool) -> None:
+    def __init__(
+        self,
+        checkpoint: Checkpoint,
+        pooling: TokenPooling,
+        permits_dropout: bool,
+        separator_token: int | None,
+    ) -> None:
         super().__init__()
         self.checkpoint = checkpoint
         self.backbone = checkpoint.backbone
         self.pooling = pooling
         self._permits_dropout = permits_dropout
+        self.separator_token = separator_token
 
-    def forward(self, tokens: Tensor, mask: Tensor | None) -> Tensor:
+    def forward(self, tokens: Tensor, mask: Tensor | None, pools: bool = True) -> Tensor:
         # Without a mask, XLM infers one from the tokens, so its output would depend on the batch.
         # Visits are exempt, because members recompute those of earlier releases.
         if mask is None and not self.training:
             mask = torch.ones_like(tokens, dtype=torch.bool)
+        inputs = {"input_ids": tokens, "attention_mask": mask}
+        if self.separator_token is not None:
+            inputs["token_type_ids"] = compute_token_types(tokens, self.separator_token)
         try:
-            states = self.backbone(input_ids=tokens, attention_mask=mask).last_hidden_state
+            states: Tensor = self.backbone(**inputs).last_hidden_state
         except (TypeError, ValueError) as error:
             # validate_module's first pass refuses an architecture such as T5, which needs a decoder's input.
             raise InvalidInputError(
                 f"the pretrained model with model_type={self.backbone.config.model_type!r} does not run as "
                 f"a text encoder: {error}"
             ) from error
-        return self.pooling.pool_states(states, tokens, mask)
+        return self.pooling.pool_states(states, tokens, mask) if pools else states
 
     def describe_structure(self) -> PostNormStructure:
         config, embeddings = self.backbone.config, self.backbone.get_submodule("embeddings")
@@ -90,6 +110,7 @@ class PretrainedEncoder(PostNormEncoder):
                 tables.get("token_type_embeddings"),
                 tables["LayerNorm"],
                 getattr(embeddings, "padding_idx", None),
+                self.separator_token,
             ),
             [_describe_layer(layer) for layer in layers],
             config.num_attention_heads,
@@ -118,9 +139,50 @@ def create_lora_model(spec: ModelSpec) -> SplitModel:
         )
     width = backbone.config.hidden_size
     create_classifier = functools.partial(create_trunk, width, options.trunk_width)
-    trunk = create_task_trunk(spec, create_classifier, width, backbone.get_input_embeddings().weight)
+    separator_token = None
+    if spec.has_task_heads:
+        create_head = functools.partial(_create_language_head, spec, checkpoint)
+        trunk: nn.Module = TaskHeads(spec, width, create_classifier, create_head)
+        if getattr(backbone.config, "type_vocab_size", 0) > 1:
+            separator_token = find_segment_separator(spec)
+    else:
+        trunk = create_task_trunk(spec, create_classifier, width, backbone.get_input_embeddings().weight)
     permits_dropout = options.pretrained_dropout or options.lora_dropout > 0
-    return SplitModel(PretrainedEncoder(checkpoint, TokenPooling(spec), permits_dropout), trunk)
+    return SplitModel(
+        PretrainedEncoder(checkpoint, TokenPooling(spec), permits_dropout, separator_token), trunk
+    )
+
+
+def _create_language_head(spec: ModelSpec, checkpoint: Checkpoint) -> LanguageHead:
+    """Every stored model with such a head has passed these checks."""
+    kind_name, language_model = spec.tasks[spec.text_task_index].kind_name, checkpoint.language_model
+    assert language_model is not None
+    _verify_direction(spec, checkpoint.backbone)
+    # A new head is tied to the frozen embeddings. Any other output layer would stay random.
+    permits_new_head = (
+        parse_options(spec, LoraOptions).new_language_head
+        and kind_name == "masked-language-model"
+        and language_model.get_output_embeddings().weight is language_model.get_input_embeddings().weight
+    )
+    checkpoint.verify_head(permits_new_head)
+    head = LanguageHead(language_model, spec.vocabulary_size, checkpoint.missing_head_names)
+    try:
+        verify_head(language_model, head)
+    except (AttributeError, TypeError) as error:
+        raise InvalidInputError(
+            f"the head of {type(language_model).__name__} does not run without its encoder: {error}"
+        ) from error
+    return head
+
+
+def _verify_direction(spec: ModelSpec, backbone: transformers.PreTrainedModel) -> None:
+    kind_name = spec.tasks[spec.text_task_index].kind_name
+    if (reads_forward := is_causal(backbone.eval())) != (kind_name == "causal-language-model"):
+        cause, remedy = ("no", "causal") if reads_forward else ("the", "masked")
+        raise InvalidInputError(
+            f"pretrained model {spec.tokenizer!r} reads {cause} later tokens of a text, so it cannot train "
+            f"kind={kind_name!r}; use kind='{remedy}-language-model'"
+        )
 
 
 def verify_pretrained_model(spec: ModelSpec, build_module: Callable[[], SplitModel], is_new: bool) -> None:
@@ -135,6 +197,8 @@ def verify_pretrained_model(spec: ModelSpec, build_module: Callable[[], SplitMod
         checkpoint.verify_architecture()
         verify_tensors(spec, checkpoint.backbone.base_model_prefix)
         _verify_adapter_options(checkpoint.backbone, parse_options(spec, LoraOptions))
+        if spec.has_masked_task:
+            _verify_direction(spec, checkpoint.backbone)
 
 
 def _verify_adapter_options(backbone: transformers.PreTrainedModel, options: LoraOptions) -> None:

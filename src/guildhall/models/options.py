@@ -8,6 +8,7 @@ import msgspec
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.noise_floor import MIN_SAMPLE_COUNT, get_min_sample_count
 from guildhall.data.masking import MASK_TOKEN_OPTION
+from guildhall.data.pretrained_inputs import POOLING_OPTION, read_checkpoint_pooling
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
 
@@ -26,8 +27,11 @@ def complete_options(
     if spec.factory != "huggingface":
         return spec
     has_mask_option = MASK_TOKEN_OPTION in spec.options
-    if has_mask_option and not spec.has_masked_task and MASK_TOKEN_OPTION not in (existing_options or {}):
-        raise InvalidInputError(f"{MASK_TOKEN_OPTION} has no effect without a task of kind='masked-token'")
+    if has_mask_option and not uses_masks(spec) and MASK_TOKEN_OPTION not in (existing_options or {}):
+        raise InvalidInputError(
+            f"{MASK_TOKEN_OPTION} has no effect without a task of kind='masked-token' or "
+            "'masked-language-model'"
+        )
     # These reach a given accuracy soonest; see journal/pretrained-encoders.md.
     defaults: dict[str, bool | int | float | str] = {"pretrained_dropout": False}
     if not spec.options.get("target_modules"):
@@ -42,9 +46,16 @@ def complete_options(
         defaults = {name: value for name, value in defaults.items() if name in existing_options}
     if existing_options and isinstance(index := existing_options.get(MASK_TOKEN_OPTION), int):
         defaults[MASK_TOKEN_OPTION] = index
-    elif spec.has_masked_task and not has_mask_option and (existing_options is None or not had_masked_task):
+    elif uses_masks(spec) and not has_mask_option and (existing_options is None or not had_masked_task):
         defaults |= _choose_mask_option(spec)
+    if any(task.kind == "pair-embedding" for task in spec.tasks) and POOLING_OPTION not in spec.options:
+        pooling = (existing_options or {}).get(POOLING_OPTION) or read_checkpoint_pooling(spec)
+        defaults |= {} if pooling == "mean" else {POOLING_OPTION: str(pooling)}
     return msgspec.structs.replace(spec, options=defaults | spec.options)
+
+
+def uses_masks(spec: ModelSpec) -> bool:
+    return any(task.kind_name.startswith("masked-") for task in spec.tasks)
 
 
 def _choose_mask_option(spec: ModelSpec) -> dict[str, int]:

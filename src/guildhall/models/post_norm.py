@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from torch import nn
+from torch import Tensor, nn
 
 from guildhall.models.masked_tokens import TokenPooling
 
@@ -38,7 +38,7 @@ class PostNormLayer(NamedTuple):
 
 
 class Embeddings(NamedTuple):
-    """A token's first state is norm(words[token] + positions[position] + token_types[0])."""
+    """A token's first state is norm(words[token] + positions[position] + token_types[type])."""
 
     words: nn.Embedding
     positions: nn.Embedding
@@ -46,6 +46,14 @@ class Embeddings(NamedTuple):
     norm: nn.LayerNorm
     # As in RoBERTa: positions start after this token index, and skip the tokens that equal it.
     padding_token: int | None
+    # The type is 1 after the first token with this index, and otherwise 0.
+    separator_token: int | None = None
+
+
+def compute_token_types(tokens: Tensor, separator_token: int) -> Tensor:
+    """The tokens determine the types, so samples and their cache keys need no further column."""
+    is_separator = (tokens == separator_token).long()
+    return (is_separator.cumsum(1) - is_separator).clamp(max=1)
 
 
 class PostNormStructure(NamedTuple):

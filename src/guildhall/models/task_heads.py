@@ -23,7 +23,10 @@ class EmbeddingHead(nn.Module):
         self.gains = nn.Parameter(torch.full([width], math.sqrt(EMBEDDING_SCALE)))
 
     def forward(self, vectors: Tensor) -> Tensor:
-        return vectors * vectors.square().sum(1, keepdim=True).add(1e-24).rsqrt() * self.gains
+        # All outputs have one norm, so their cosines rank them as their dot products do.
+        vectors = vectors * self.gains
+        squares = vectors.square().sum(1, keepdim=True).add(1e-24)
+        return vectors * (self.gains.square().mean() / squares).sqrt()
 
 
 class TiedTokenHead(nn.Module):
@@ -58,7 +61,7 @@ class TaskHeads(nn.Module):
                 case "pooled":
                     return create_classifier(output_count)
                 case "token":
-                    return nn.Sequential(nn.LayerNorm(width), nn.Linear(width, output_count))
+                    return nn.Linear(width, output_count)
                 case "embedding":
                     return EmbeddingHead(width)
                 case "vocabulary":

@@ -82,8 +82,10 @@ def _check_heads(module: SplitModel, spec: ModelSpec, samples: Batch) -> None:
             f"kinds={sorted({task.kind_name for task in spec.tasks})} require encoder(tokens, mask, pools) "
             f"and trunk(vectors, task_index); see guildhall.models.task_heads: {error}"
         ) from error
-    if states.shape != (*tokens[:, columns].shape, *vectors.shape[1:]) or not torch.allclose(
-        pool_tokens(states, trimmed_mask), vectors, rtol=1e-3, atol=1e-4
+    has_state_shape = states.shape == (*tokens[:, columns].shape, *vectors.shape[1:])
+    # Relative to the norm, because a pretrained model's small elements share the rounding of its large ones.
+    if not (
+        has_state_shape and (pool_tokens(states, trimmed_mask) - vectors).norm() <= 1e-3 * vectors.norm()
     ):
         raise InvalidInputError(
             "encoder(tokens, mask, False) must return one state per token, whatever the padding, and "

@@ -16,7 +16,7 @@ from guildhall.backends.post_norm.codegen import Dimensions
 from guildhall.backends.post_norm.kernels import Kernels, Normalization
 from guildhall.data.batch import Batch
 from guildhall.models.flat import FlatModel
-from guildhall.models.post_norm import PostNormLayer, PostNormStructure, Projection
+from guildhall.models.post_norm import PostNormLayer, PostNormStructure, Projection, compute_token_types
 from guildhall.models.tensors import list_trainable_parameters
 
 Lengths = NDArray[np.int64]
@@ -95,7 +95,10 @@ class Encoder:
             positions = is_counted.cumsum(1) * is_counted + embeddings.padding_token
         words = embeddings.words.weight.numpy()[batch.tokens[mask]].astype(dtype)
         if embeddings.token_types is not None:
-            words += embeddings.token_types.weight.numpy()[0]
+            token_types: NDArray[np.int64] | int = 0
+            if (separator := embeddings.separator_token) is not None:
+                token_types = compute_token_types(torch.tensor(batch.tokens), separator).numpy()[mask]
+            words += embeddings.token_types.weight.numpy()[token_types]
         position_states = embeddings.positions.weight.numpy()[positions[mask]].astype(dtype)
         return self._kernels.normalize_sum(words, position_states, *_convert_norm(embeddings.norm, dtype))[0]
 
