@@ -339,17 +339,17 @@ def _create_message(plan: StepPlan) -> StartStep:
         validation_draw=None,
         batch_size=plan.batch_size,
         typical_visit_seconds=1.0,
-        reasons=bytes(
-            find_reason_without_visit(plan.control, member, plan.step, period)
+        reasons={
+            member.index: find_reason_without_visit(plan.control, member, plan.step, period)
             for member, period in zip(members.values(), periods, strict=True)
-        ),
-        quotas=tuple(plan.quotas.get(member_id, 0) for member_id in members),
-        discounts=tuple(plan.discounts.get(member_id, 0) for member_id in members),
-        period_exponents=np.log2(periods).astype(np.uint8).tobytes(),
-        local_flags=bytes(len(members)),
-        visit_seconds=(0.0,) * len(members),
-        round_trip_seconds=(0.0,) * len(members),
-        visit_sizes=(0,) * len(members),
+        },
+        quotas={each.index: plan.quotas.get(each.member_id, 0) for each in members.values()},
+        discounts={each.index: plan.discounts.get(each.member_id, 0) for each in members.values()},
+        period_exponents={index: period.bit_length() - 1 for index, period in enumerate(periods)},
+        local_flags=dict.fromkeys(range(len(members)), False),
+        visit_seconds=dict.fromkeys(range(len(members)), 0.0),
+        round_trip_seconds=dict.fromkeys(range(len(members)), 0.0),
+        visit_sizes=dict.fromkeys(range(len(members)), 0),
     )
 
 

@@ -1,37 +1,27 @@
+import numpy as np
 import pytest
 
-from guildhall.orchestrator.assignment import (
-    SHARD_COST,
-    LoadModel,
-    assign_members,
-    list_candidates,
-    should_reassign,
-)
+from guildhall.orchestrator.assignment import SHARD_COST, LoadModel, assign_members, choose_candidates
 
 NAMES = ("first", "second")
 
 
+def assign_to_two_workers(costs, slowdowns=(1, 1), previous=None):
+    candidates = np.tile([0, 1], (len(costs), 1))
+    arrays = map(np.array, (costs, slowdowns, previous or [-1] * len(costs)))
+    return assign_members(candidates, *arrays, can_rebalance=True).tolist()
+
+
 def test_shards_are_proportional_to_speed():
-    candidates = {f"member-{index}": NAMES for index in range(30)}
-
-    shards = assign_members(candidates, dict.fromkeys(candidates, 1), {"second": 2}, {})
-
-    assert [len(shards[name]) for name in NAMES] == [20, 10]
+    assert assign_to_two_workers([1] * 30, (1, 2)).count(0) == 20
 
 
 def test_shards_have_equal_cost():
-    costs = {"a": 1, "b": 4, "c": 1, "d": 1, "e": 1}
-
-    assert sorted(assign_members(dict.fromkeys(costs, NAMES), costs, {}, {}).values()) == [
-        list("acde"),
-        ["b"],
-    ]
+    assert assign_to_two_workers([1, 4, 1, 1, 1]) in ([0, 1, 0, 0, 0], [1, 0, 1, 1, 1])
 
 
 def test_balanced_shards_are_retained():
-    costs, previous = dict.fromkeys("abcd", 1), {"first": ["c", "d"], "second": ["a", "b"]}
-
-    assert assign_members(dict.fromkeys(costs, NAMES), costs, {"first": 1.1}, previous) == previous
+    assert assign_to_two_workers([1] * 4, (1.1, 1), [1, 1, 0, 0]) == [1, 1, 0, 0]
 
 
 def test_slowdown_is_the_relative_cpu_time_of_equal_shards_within_bounds():
@@ -51,33 +41,21 @@ def test_larger_shard_does_not_count_as_slowness():
 
 
 @pytest.mark.parametrize(
-    ("first_count", "assigned_count", "is_expected"), [(51, 100, False), (60, 100, True), (50, 99, True)]
+    ("first_count", "new_count", "expected_move_count"), [(53, 0, 0), (60, 0, 10), (53, 1, 1)]
 )
-def test_assignment_changes_only_for_a_clear_gain_or_a_new_member(first_count, assigned_count, is_expected):
-    member_ids = [f"member-{index}" for index in range(100)]
-    candidates = dict.fromkeys(member_ids, NAMES)
-    costs = dict.fromkeys(member_ids, 1)
-    previous = {"first": member_ids[:first_count], "second": member_ids[first_count:assigned_count]}
+def test_members_move_only_for_a_clear_gain(first_count, new_count, expected_move_count):
+    previous = [0] * first_count + [1] * (100 - first_count - new_count) + [-1] * new_count
 
-    shards = assign_members(candidates, costs, {}, previous)
+    assigned = assign_to_two_workers([1] * 100, previous=previous)
 
-    assert should_reassign(shards, previous, candidates, costs, {}) == is_expected
+    assert np.count_nonzero(np.subtract(assigned, previous)) == expected_move_count
 
 
-def test_avoided_worker_serves_only_members_that_are_ready_nowhere_else():
-    readiness = {"first": {"a"}, "second": {"a", "b"}}
+def test_later_preference_decides_only_between_workers_that_the_earlier_ones_rank_equally():
+    is_ready = np.array([[1, 1], [0, 1], [1, 1], [0, 0], [1, 1]], bool)
+    is_in_region = np.array([[0, 0], [1, 0], [0, 1], [0, 1], [1, 1]], bool)
+    is_not_avoided = np.array([[1, 0]] * 4 + [[1, 1]], bool)
 
-    assert list_candidates(dict.fromkeys("ab", NAMES), readiness, {"second"}) == {
-        "a": ["first"],
-        "b": ["second"],
-    }
+    candidates = choose_candidates(np.tile([0, 1], (5, 1)), is_ready, is_in_region, is_not_avoided)
 
-
-def test_member_is_served_in_its_region_while_it_is_ready_there():
-    routes = dict.fromkeys(["local", "unready", "unlabelled"], NAMES)
-    readiness = {"first": set(routes), "second": {"local", "unlabelled"}}
-    member_regions, worker_regions = {"local": "west", "unready": "west"}, {"first": "east", "second": "west"}
-
-    candidates = list_candidates(routes, readiness, set(), member_regions, worker_regions)
-
-    assert candidates == {"local": ["second"], "unready": ["first"], "unlabelled": list(NAMES)}
+    assert candidates.tolist() == [[0, 0], [1, 1], [1, 1], [1, 1], [0, 1]]

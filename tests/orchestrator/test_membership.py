@@ -19,7 +19,7 @@ def test_quotas_follow_the_smaller_of_the_reported_count_and_the_sample_limit():
     def set_limit(max_sample_count):
         change = SampleLimitChanged("limited", max_sample_count)
         membership.add_events((Event(membership.control.sequence + 1, change),))
-        return membership.allocation.quotas
+        return membership.table.allocation.quotas
 
     assert set_limit(SAMPLES_PER_NODE // 4) == {"limited": 8, "other": 32}
     assert set_limit(None) == {"limited": 20, "other": 20}

@@ -358,4 +358,4 @@ def test_shorter_steps_give_no_period_to_a_member_without_a_custodian(monkeypatc
         driver.commit_group()
 
     plans = [message for message in driver.sent_messages if isinstance(message, messages.StartStep)]
-    assert any(any(plan.period_exponents) for plan in plans) == has_period
+    assert any(any(plan.period_exponents.values()) for plan in plans) == has_period

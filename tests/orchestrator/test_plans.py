@@ -115,8 +115,8 @@ def test_min_member_count_skips_only_the_nodes_that_demand_it(
     membership = create_membership(disclosures, min_counts=min_counts)
     (plan,) = build_plans(membership, [0])
     assert membership.can_contribute.tolist() == expected_flags
-    assert (plan.protected_member_count, plan.noisy_member_count) == expected_counts
-    assert (plan.session_key is None) == (plan.protected_member_count == 0)
+    assert (plan.message.protected_member_count, plan.message.noisy_member_count) == expected_counts
+    assert (plan.message.session_key is None) == (plan.message.protected_member_count == 0)
 
 
 def test_training_pauses_while_deny_all_leaves_no_demand_met():
@@ -131,7 +131,7 @@ def test_protected_member_with_an_expensive_profile_is_visited_whenever_it_is_du
     profiles = create_expensive_profiles(range(1, 4), probe_sample_count)
     plans = build_plans(create_membership(["members"] + ["protected"] * 3, policy, *profiles), range(1024))
     due_counts = [plan.reasons[1:].count(0) for plan in plans]
-    assert [plan.protected_member_count for plan in plans] == due_counts and any(due_counts)
+    assert [plan.message.protected_member_count for plan in plans] == due_counts and any(due_counts)
 
 
 def test_training_pauses_while_every_connected_member_has_deny_all():
@@ -183,7 +183,7 @@ def test_periods_enlarge_no_protected_visit_beyond_its_nodes_rows(
         for node_id in NODE_IDS
     ]
     membership = create_membership(["protected"] * 64, events.PolicyChanged(policy), *reports)
-    assert set(membership.allocation.quotas.values()) == {560}
+    assert set(membership.table.allocation.quotas.values()) == {560}
     record_distant_members(membership, 1)
     plans = build_plans(membership, range(1024, 1032))
     for plan in plans:

@@ -1,10 +1,11 @@
 from collections import Counter
 
+import numpy as np
 from msgspec.structs import replace
 
 from guildhall.config import Endpoint
-from guildhall.orchestrator.assignment import assign_members, list_candidates
-from guildhall.transport.routes import Router
+from guildhall.orchestrator.assignment import assign_members, choose_candidates
+from guildhall.transport.routes import Router, name_routes
 
 WORKERS = [Endpoint(name=f"worker-{index}", host=f"host-{index // 2}", port=1) for index in range(8)]
 HOSTS = {worker.name: worker.host for worker in WORKERS}
@@ -12,12 +13,24 @@ MEMBER_IDS = [f"member-{index:03d}" for index in range(400)]
 ALL_READY = dict.fromkeys(HOSTS, frozenset(MEMBER_IDS))
 
 
-def compute_routes(readiness):
-    return Router(WORKERS).compute_routes(MEMBER_IDS, readiness)
+def compute_indexes(readiness, workers=WORKERS, member_regions=None):
+    is_ready = np.array([[member_id in each for each in readiness.values()] for member_id in MEMBER_IDS])
+    return Router(workers).compute_routes(
+        tuple(MEMBER_IDS), list(readiness), member_regions or {}, is_ready
+    ), is_ready
 
 
-def assign_equal_members(routes, readiness, warming_names=frozenset()):
-    return assign_members(list_candidates(routes, readiness, warming_names), dict.fromkeys(routes, 1), {}, {})
+def compute_routes(readiness, *arguments):
+    return name_routes(MEMBER_IDS, np.array(list(readiness))[compute_indexes(readiness, *arguments)[0]])
+
+
+def assign_equal_members(readiness):
+    """Return the size of each nonempty shard."""
+    routes, is_ready = compute_indexes(readiness)
+    candidates = choose_candidates(routes, np.take_along_axis(is_ready, routes, axis=1))
+    ones = np.ones(len(routes), np.int64)
+    assigned = assign_members(candidates, ones, np.ones(len(readiness)), -ones, can_rebalance=False)
+    return Counter(list(readiness)[index] for index in assigned)
 
 
 def test_routes_span_two_hosts_and_use_all_workers():
@@ -29,22 +42,20 @@ def test_routes_span_two_hosts_and_use_all_workers():
 
 
 def test_routes_stay_in_the_region_of_the_member_while_it_has_workers():
-    router = Router(
+    workers = [
         replace(worker, region="east" if index < 4 else "west") for index, worker in enumerate(WORKERS)
-    )
+    ]
     member_regions, names = dict.fromkeys(MEMBER_IDS, "east"), list(HOSTS)
 
     for live_names, expected_names in (names, names[:4]), (names[4:], names[4:]):
-        routes = router.compute_routes(
-            MEMBER_IDS, {name: ALL_READY[name] for name in live_names}, member_regions
-        )
+        routes = compute_routes({name: ALL_READY[name] for name in live_names}, workers, member_regions)
         assert {name for route in routes.values() for name in route} == set(expected_names)
 
 
 def test_routes_do_not_depend_on_the_order_of_workers():
     readiness = dict(reversed(ALL_READY.items()))
 
-    assert Router(reversed(WORKERS)).compute_routes(MEMBER_IDS, readiness) == compute_routes(ALL_READY)
+    assert compute_routes(readiness, WORKERS[::-1]) == compute_routes(ALL_READY)
 
 
 def test_losing_a_worker_changes_only_its_routes_and_retains_their_other_worker():
@@ -63,17 +74,12 @@ def test_route_retains_the_only_worker_at_which_the_member_is_ready():
     routes = compute_routes(readiness)
 
     assert all("worker-5" in route for route in routes.values())
-    assert assign_equal_members(routes, readiness) == {"worker-5": MEMBER_IDS}
+    assert assign_equal_members(readiness) == {"worker-5": len(MEMBER_IDS)}
 
 
-def test_assignment_is_balanced_and_in_member_order():
-    shards = assign_equal_members(compute_routes(ALL_READY), ALL_READY)
-
-    assert sorted(member_id for shard in shards.values() for member_id in shard) == MEMBER_IDS
-    assert all(shard == sorted(shard) and 48 <= len(shard) <= 52 for shard in shards.values())
+def test_assignment_is_balanced():
+    assert all(48 <= count <= 52 for count in assign_equal_members(ALL_READY).values())
 
 
 def test_members_that_are_ready_nowhere_are_assigned():
-    readiness = {"worker-0": frozenset()}
-
-    assert assign_equal_members(compute_routes(readiness), readiness) == {"worker-0": MEMBER_IDS}
+    assert assign_equal_members({"worker-0": frozenset()}) == {"worker-0": len(MEMBER_IDS)}

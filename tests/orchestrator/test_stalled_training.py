@@ -28,7 +28,7 @@ def run_visits(estimate, sample_counts, required_seconds):
         batch_size=64,
         typical_visit_seconds=estimate.typical_visit_seconds,
         typical_visit_size=estimate.typical_visit_size,
-        visit_seconds=estimate.estimate_visit_seconds(ONES),
+        visit_seconds=dict(enumerate(estimate.estimate_visit_seconds(ONES))),
         round_trip_seconds=0.001 * ONES,
         visit_sizes=sample_counts * ONES,
     )
@@ -80,12 +80,12 @@ def test_size_of_a_visit_has_a_protected_nodes_probes_and_no_excluded_samples():
     edits = [events.ProfileEdited(f"member-{index}", 1, (MaxSkillGain("skill"),)) for index in range(3)]
     membership = create_membership(["protected"] * 32, events.SkillRegistered("skill", "1" * 64, 256), *edits)
     (plan,) = build_plans(membership, [0])
-    assert plan.visit_sizes[:4] == (288, 288, 288, 32)
+    assert plan.visit_sizes[:4].tolist() == [288, 288, 288, 32]
     step = PendingStep(plan, SimpleNamespace(control=membership.control), {"worker": range(4)}, ())
     entries = create_entries(4)
     entries["member_index"], entries["is_protected"] = range(4), [1, 0, 1, 1]
     entries["excluded_count"] = [0, 0, 32, 10]
-    step.record_update("worker", ShardUpdate(plan.key, entries.tobytes(), b"", (1,) * 4, (0.1,) * 4, 0))
+    step.record_update("worker", ShardUpdate(step.key, entries.tobytes(), b"", (1,) * 4, (0.1,) * 4, 0))
     parent = PlannerState(Checkpoint(np.zeros(0, np.float32), np.zeros(0, np.int64)), membership.control, {})
     assert step.reduce_shards(parent, Mock()).quotas.tolist() == [288, 32, 0, 22]
 

@@ -77,7 +77,7 @@ def test_catch_up_respects_the_noise_floor_and_the_rows_of_a_protected_node(
     policy = events.PolicyChanged(TrainingPolicy(target_batch_size=1 << 17, max_quota=quota))
     membership = create_membership([disclosure] * member_count, policy, *reports)
     (plan,) = build_plans(membership, [0], backlog=1000)
-    assert plan.quotas[:2] == (expected_quota, quota)
+    assert plan.quotas[:2].tolist() == [expected_quota, quota]
 
 
 @pytest.fixture(scope="module")

@@ -2,7 +2,6 @@
 
 import asyncio
 import pickle
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -306,10 +305,8 @@ async def test_probe_of_another_host_gives_the_float64_verdicts(owner_state):
 def test_each_group_of_hosts_has_one_owner_of_each_common_skill():
     layout = [HostLayout((f"worker-{index}",), "east" if index < 10 else "west") for index in range(11)]
     hosts = [Host(layout, peer) for peer in MemoryNetwork(layout).peers.values()]
-    profiles = [[MaxSkillGain("first"), MaxSkillLoss("second")]] * 11 + [[MaxSkillGain("rare")]] * 10
-    members = [SimpleNamespace(profile=SimpleNamespace(rules=rules)) for rules in profiles]
 
-    owners = [host.exchange.assign_owners(members) for host in hosts]
+    owners = [host.exchange.assign_owners(("first", "second")) for host in hosts]
 
     assert owners[:5] == [{"first": "worker-0", "second": "worker-1"}] * 5
     assert owners[5:10] == [{"first": "worker-5", "second": "worker-6"}] * 5

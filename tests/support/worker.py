@@ -125,10 +125,14 @@ class WorkerHarness:
                 find_reason_without_visit(control, each, step) for each in control.members.values()
             ),
         }
-        return StepPlan(StartStep(**defaults | fields), self.core.control)
+        fields = {
+            name: dict(enumerate(value)) if isinstance(value, tuple | list | bytes) else value
+            for name, value in (defaults | fields).items()
+        }
+        return StepPlan(StartStep(**fields), self.core.control)
 
     def start_step(self, **fields):
-        """Start the next step. fields replace those of its StartStep."""
+        """Start the next step. fields replace those of its StartStep, with sequences for its dictionaries."""
         self.actions.clear()
         self.step += 1
         members = self.shard.start_step(self.create_plan(self.step, **fields))

@@ -216,6 +216,12 @@ def apply_events(state: ControlState | None, log: Iterable[events.Event]) -> Con
     return state
 
 
+def list_changed_members(previous: ControlState | None, state: ControlState) -> list[Member]:
+    """Return the members of state that previous lacks, or has with other values."""
+    members = previous.members if previous else {}
+    return [new for key, new in state.members.items() if (old := members.get(key)) is not new and old != new]
+
+
 def validate_rules(state: ControlState, member_id: str, rules: Sequence[Rule]) -> None:
     """Raise InvalidInputError unless member_id may use every skill and task that rules name."""
     total_skills = [rule.skill for rule in list_total_rules(rules)]

@@ -160,14 +160,13 @@ def _place_agents(
     service_hosts = {service.name: service.host.name for service in services}
     regions = itertools.cycle(host.region for host in agent_hosts)
     member_regions = {member.member_id: member.region or next(regions, "") for member in spec.members}
-    routes = Router(topology.workers).compute_routes(
-        member_regions, {worker.name: set() for worker in topology.workers}, member_regions
-    )
+    names = [worker.name for worker in topology.workers]
+    routes = Router(topology.workers).compute_routes(tuple(member_regions), names, member_regions)
     agents: list[AgentPlacement] = []
-    for member in spec.members:
+    for member, route in zip(spec.members, routes.tolist(), strict=True):
         if member.nodes and not agent_hosts:
             raise InvalidInputError(f"member_id={member.member_id!r} has nodes, but no host has role='agent'")
-        route_host_names = {service_hosts[name] for name in routes[member.member_id]}
+        route_host_names = {service_hosts[names[index]] for index in route}
         region_hosts = [host for host in agent_hosts if host.region == member_regions[member.member_id]]
         if member.nodes and not region_hosts:
             raise InvalidInputError(

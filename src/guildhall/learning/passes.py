@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control import ControlState, list_changed_members
 from guildhall.accounting.entries import Entries, Status
 from guildhall.data.batch import IntArray
 from guildhall.learning.duplicates import Origins
@@ -75,7 +75,7 @@ class PassTracker:
         self._members = np.zeros(1, _MEMBER_DTYPE)
         self._sketched_fraction = 1.0
         self._pass_id_offset = 0
-        self._control_sequence = -1
+        self._control: ControlState | None = None
         self._member_sizes = self._node_sizes = self._digest_sequences = np.zeros(0, np.int64)
 
     def start_epoch(self) -> None:
@@ -84,7 +84,7 @@ class PassTracker:
 
     def record_visits(self, entries: Entries, control: ControlState, step: int) -> None:
         """Call this before the other methods in each step. control is the state that the step pinned."""
-        if control.sequence != self._control_sequence:
+        if control is not self._control:
             self._read_sizes(control)
         batch_size = max(SKETCHES_PER_STEP, int(entries["sample_count"].sum(dtype=np.int64)))
         self._sketched_fraction = SKETCHES_PER_STEP / batch_size
@@ -170,13 +170,15 @@ class PassTracker:
         return self._members.take(member_indexes.clip(max=len(self._members) - 1))
 
     def _read_sizes(self, control: ControlState) -> None:
-        self._control_sequence = control.sequence
-        members = control.members.values()
-        self._member_sizes = np.array([member.sample_count for member in members], np.int64)
-        nodes = [node for member in members for node in member.nodes.values()]
-        indexes = [node.index for node in nodes]
-        self._node_sizes, self._digest_sequences = np.zeros((2, max(indexes, default=-1) + 1), np.int64)
-        self._node_sizes[indexes] = [node.sample_count for node in nodes]
-        self._digest_sequences[indexes] = [node.row_priority for node in nodes]
-        if (missing_count := len(members) + 1 - len(self._members)) > 0:
+        member_count = len(control.members)
+        self._member_sizes = np.resize(self._member_sizes, member_count)
+        self._node_sizes = np.resize(self._node_sizes, control.node_count)
+        self._digest_sequences = np.resize(self._digest_sequences, control.node_count)
+        for member in list_changed_members(self._control, control):
+            self._member_sizes[member.index] = member.sample_count
+            for node in member.nodes.values():
+                self._node_sizes[node.index] = node.sample_count
+                self._digest_sequences[node.index] = node.row_priority
+        self._control = control
+        if (missing_count := member_count + 1 - len(self._members)) > 0:
             self._members = np.concatenate([self._members, np.zeros(missing_count, _MEMBER_DTYPE)])

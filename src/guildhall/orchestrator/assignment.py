@@ -1,15 +1,16 @@
 """Which worker of a member's route serves the member in a step. No I/O."""
 
-from collections import defaultdict
-from collections.abc import Mapping, Sequence, Set
+import functools
 from statistics import median
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
-from guildhall.accounting.control import ControlState, Member
 from guildhall.accounting.entries import Entries, Status
-from guildhall.accounting.schedule import compute_profile_interval
-from guildhall.transport.routes import Readiness, Route
+from guildhall.scheduling.durations import Floats, Integers
+from guildhall.scheduling.members import MemberTable
+from guildhall.transport.routes import RouteIndexes
 
 # Costs are in units of one visit; see journal/member-assignment.md.
 RULE_COST = 0.3
@@ -19,11 +20,13 @@ SCORING_COSTS = {"direct": 3.0, "sampled": 0.5}
 SMOOTHING = 0.05
 # A measured speed counts as within this factor of the median, so a slow worker is still measured.
 MAX_SPEED_RATIO = 2.0
-IMPROVEMENT_PASS_COUNT = 3
-# The first step of a new assignment cannot be planned ahead, so the slowest worker must gain this fraction.
+IMPROVEMENT_PASS_COUNT = 6
+# The first step of a new assignment cannot be planned ahead, and a member's new worker must discover its slow
+# nodes again. So members move only if the slowest worker gains this fraction.
 MIN_IMPROVEMENT = 0.08
 
-Shards = dict[str, list[str]]
+# By worker name: the indexes of its members, in ascending order.
+Shards = dict[str, list[int]]
 
 
 class LoadModel:
@@ -46,15 +49,12 @@ class LoadModel:
         average = self._seconds_per_cost.get(name, seconds_per_cost)
         self._seconds_per_cost[name] = average + SMOOTHING * (seconds_per_cost - average)
 
-    def estimate_costs(self, control: ControlState) -> dict[str, float]:
-        """Return the expected cost of visiting, filtering and scoring each member."""
-        new_rates = np.ones(max(0, len(control.members) - len(self._pass_rates)))
+    def estimate_costs(self, table: MemberTable, scoring: str) -> Floats:
+        """Return the expected cost of visiting, filtering and scoring each member, by member index."""
+        new_rates = np.ones(max(0, len(table.members) - len(self._pass_rates)))
         self._pass_rates = np.concatenate([self._pass_rates, new_rates])
-        scoring_costs = (SCORING_COSTS[control.policy.scoring] * self._pass_rates).tolist()
-        return {
-            member_id: 1 + _estimate_rule_cost(control, member) + scoring_costs[member.index]
-            for member_id, member in control.members.items()
-        }
+        rule_costs = RULE_COST * table.rule_counts / table.intervals.clip(1)
+        return np.asarray(1 + rule_costs + SCORING_COSTS[scoring] * self._pass_rates[: len(rule_costs)])
 
     def estimate_slowdowns(self) -> dict[str, float]:
         """Return each measured worker's time per unit of cost, relative to the median worker's."""
@@ -66,84 +66,55 @@ class LoadModel:
         }
 
 
-def _estimate_rule_cost(control: ControlState, member: Member) -> float:
-    rules = member.profile.rules
-    return RULE_COST * len(rules) / compute_profile_interval(control, rules)
+def choose_candidates(routes: RouteIndexes, *preferences: NDArray[np.bool_]) -> RouteIndexes:
+    """Return routes with the better worker twice, unless both are equally good.
 
-
-def list_candidates(
-    routes: Mapping[str, Route],
-    readiness: Readiness,
-    avoided_names: Set[str],
-    member_regions: Mapping[str, str] = {},
-    worker_regions: Mapping[str, str] = {},
-) -> dict[str, Sequence[str]]:
-    """Return the workers that may serve each member. One in avoided_names does so only if no other can.
-
-    The same holds for a worker outside the member's region, which takes precedence.
-    A member that is ready nowhere has a candidate all the same, because it needs an entry.
+    Each preference has the shape of routes, and takes precedence over the later ones.
     """
-    candidates: dict[str, Sequence[str]] = {}
-    for member_id, route in routes.items():
-        names = [name for name in route if member_id in readiness[name]] or route
-        if region := member_regions.get(member_id):
-            names = [name for name in names if worker_regions[name] == region] or names
-        candidates[member_id] = [name for name in names if name not in avoided_names] or names
-    return candidates
+    ranks = functools.reduce(lambda ranks, is_preferred: 2 * ranks + is_preferred, preferences, 0 * routes)
+    return np.where(ranks < ranks[:, ::-1], routes[:, ::-1], routes)
 
 
 def assign_members(
-    candidates: Mapping[str, Sequence[str]],
-    costs: Mapping[str, float],
-    slowdowns: Mapping[str, float],
-    previous_shards: Shards,
-) -> Shards:
-    """Return the nonempty shards in name order, each with its members in the order of candidates.
-
-    Coordinate descent on the sum of slowdown * load ** 2, which is least when all workers take equally long.
-    It starts from previous_shards, because a member's new worker must discover its slow nodes again.
-    """
-    # An unassigned member counts toward each of its candidates in equal parts.
-    assigned = dict(candidates)
-    for name, shard in previous_shards.items():
-        assigned |= {member_id: (name,) for member_id in shard if name in candidates.get(member_id, ())}
-    loads: defaultdict[str, float] = defaultdict(float)
-    for member_id, names in assigned.items():
-        for name in names:
-            loads[name] += costs[member_id] / len(names)
-    for member_id in IMPROVEMENT_PASS_COUNT * sorted(candidates, key=costs.__getitem__, reverse=True):
-        cost = costs[member_id]
-        for name in assigned[member_id]:
-            loads[name] -= cost / len(assigned[member_id])
-        _, chosen = min(
-            [((loads[name] + cost / 2) * slowdowns.get(name, 1), name) for name in candidates[member_id]]
-        )
-        loads[chosen] += cost
-        assigned[member_id] = (chosen,)
-    shards: Shards = {}
-    for member_id, (name,) in assigned.items():
-        shards.setdefault(name, []).append(member_id)
-    return dict(sorted(shards.items()))
+    candidates: RouteIndexes, costs: Floats, slowdowns: Floats, previous: Integers, *, can_rebalance: bool
+) -> Integers:
+    """Return each member's worker index. previous has -1 for a member without a worker."""
+    is_displaced = (candidates != previous[:, np.newaxis]).all(axis=1)
+    assigned = np.where(is_displaced, candidates[:, 0], previous)
+    assigned = _balance_loads(assigned, candidates, costs, slowdowns, is_displaced)
+    if not can_rebalance:
+        return assigned
+    balanced = _balance_loads(assigned, candidates, costs, slowdowns, np.ones_like(is_displaced))
+    old_duration, new_duration = (
+        (np.bincount(each, costs, len(slowdowns)) * slowdowns).max() for each in (assigned, balanced)
+    )
+    return balanced if new_duration < (1 - MIN_IMPROVEMENT) * old_duration else assigned
 
 
-def should_reassign(
-    shards: Shards,
-    previous_shards: Shards,
-    candidates: Mapping[str, Sequence[str]],
-    costs: Mapping[str, float],
-    slowdowns: Mapping[str, float],
-) -> bool:
-    """Return whether previous_shards contradict candidates, or take clearly longer than shards."""
-    previous_workers = {member_id: name for name, shard in previous_shards.items() for member_id in shard}
-    if previous_workers.keys() != candidates.keys() or any(
-        name not in candidates[member_id] for member_id, name in previous_workers.items()
-    ):
-        return True
+def _balance_loads(
+    assigned: Integers,
+    candidates: RouteIndexes,
+    costs: Floats,
+    slowdowns: Floats,
+    is_movable: NDArray[np.bool_],
+) -> Integers:
+    """Coordinate descent on the sum of slowdown * load ** 2, which is least when all take equally long."""
 
-    def estimate_duration(assignment: Shards) -> float:
-        loads = (
-            sum(map(costs.__getitem__, shard)) * slowdowns.get(name, 1) for name, shard in assignment.items()
-        )
-        return max(loads, default=0.0)
+    def is_gain(loads: Any, slowdowns: Any, source: Any, target: Any, cost: Any) -> Any:
+        """Takes arrays for all members, or lists and numbers for one."""
+        return (loads[target] + cost / 2) * slowdowns[target] < (loads[source] - cost / 2) * slowdowns[source]
 
-    return estimate_duration(shards) < (1 - MIN_IMPROVEMENT) * estimate_duration(previous_shards)
+    assigned, factors = assigned.copy(), slowdowns.tolist()
+    for _ in range(IMPROVEMENT_PASS_COUNT):
+        loads, others = np.bincount(assigned, costs, len(slowdowns)), candidates.sum(axis=1) - assigned
+        rows = np.flatnonzero(is_movable & is_gain(loads, slowdowns, assigned, others, costs))
+        if not len(rows):
+            break
+        rows, totals = rows[np.argsort(-costs[rows], kind="stable")], loads.tolist()
+        columns = (each.tolist() for each in (rows, assigned[rows], others[rows], costs[rows]))
+        for row, source, target, cost in zip(*columns, strict=True):
+            if is_gain(totals, factors, source, target, cost):
+                totals[source] -= cost
+                totals[target] += cost
+                assigned[row] = target
+    return assigned

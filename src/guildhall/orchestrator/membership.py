@@ -9,8 +9,6 @@ from guildhall.accounting.absences import UNSCHEDULED_REASONS
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.events import Event
-from guildhall.accounting.profiles import DenyAll
-from guildhall.accounting.quotas import QUOTA_CHANGES, allocate_batch
 from guildhall.accounting.records import Head
 from guildhall.formats.wire.step_messages import (
     HostLayout,
@@ -21,13 +19,13 @@ from guildhall.formats.wire.step_messages import (
     UpdateRoutes,
     WorkerStatus,
 )
-from guildhall.orchestrator.assignment import Shards, assign_members, list_candidates, should_reassign
+from guildhall.orchestrator.assignment import Shards, assign_members, choose_candidates
 from guildhall.orchestrator.code_agreement import describe_code_mismatch
 from guildhall.orchestrator.layout import group_workers, list_dedicated_coordinators
-from guildhall.orchestrator.noise_plans import Flags, choose_session_key, find_ready_nodes, plan_noise
+from guildhall.orchestrator.noise_plans import Flags, StatusReader, choose_session_key, plan_noise
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
-from guildhall.transport.routes import Readiness, Route, Router
+from guildhall.transport.routes import Route, RouteIndexes, Router, name_routes
 
 REBALANCE_INTERVAL_SECONDS = 1.0
 # Training pauses once this many consecutive updates of every member that can contribute were invalid.
@@ -53,7 +51,8 @@ class Membership:
         self.epoch = epoch
         self.control = control
         self.pool = pool
-        self.allocation = allocate_batch(control)
+        self.table = pool.member_table
+        self.table.update_members(control)
         # The workers that train in this epoch. Both are empty until start_training, and constant afterward.
         self.hosts: tuple[HostLayout, ...] = ()
         self.worker_names: frozenset[str] = frozenset()
@@ -63,33 +62,36 @@ class Membership:
         # Each worker's members, and their estimated cost. Valid after update_routes if can_start_step.
         self.shards: Shards = {}
         self.shard_costs: dict[str, float] = {}
+        # By member_id: the workers to which its agents stay connected.
+        self.routes: dict[str, Route] = {}
+        self._status_reader = StatusReader()
         # These have one element per member, and follow the statuses and control state at each update_routes.
-        self.nodes = find_ready_nodes(control, (), None)
+        self.nodes = self._status_reader.find_ready_nodes(control, {}, None)
         # The quota of allocation, or 0 if no step visits the member.
         self.visit_quotas = np.zeros(0, np.int64)
         # Whether the member is visited, and has a ready node that plan_noise admits.
         self.can_contribute = np.zeros(0, bool)
         # By member index: when its visit last failed, unless one of its nodes has connected since.
         self._failure_times: dict[int, float] = {}
-        self._connected_node_indexes: set[int] = set()
+        self._connected_node_indexes = frozenset[int]()
+        self._reported_node_indexes: list[frozenset[int]] = []
         # Since the nodes or the control state last changed.
         self._invalid_counts = np.zeros(0, np.int64)
         self._node_pause_reason: str | None = None
         self._node_control: ControlState | None = None
-        self._node_inputs: tuple[list[WorkerStatus], SessionKey | None] = ([], None)
+        self._node_inputs: tuple[list[tuple[str, WorkerStatus]], SessionKey | None] = ([], None)
         self._rebalance_time = -math.inf
         self._router = router
-        self._routes: dict[str, Route] = {}
-        # Without the workers that are warming up.
-        self._warm_routes: dict[str, Route] = {}
-        # The inputs from which the routes were computed.
-        self._readiness: Readiness = {}
+        # The inputs from which the shards were assigned, and routes.
+        self._readiness: dict[str, frozenset[str]] = {}
         self._warm_names: set[str] = set()
+        self._allocation = self.table.allocation
+        self._route_inputs: tuple[object, ...] = ()
 
     def initialize_workers(self, names: Sequence[str]) -> list[Send]:
         """Return the first messages of this epoch for the connections to names."""
         sends = [Send(tuple(names), StartEpoch(self.epoch, self.control))]
-        return [*sends, Send(tuple(names), UpdateRoutes(self._routes))] if self._routes else sends
+        return [*sends, Send(tuple(names), UpdateRoutes(self.routes))] if self.routes else sends
 
     def start_training(self, head: Head, head_epoch: int) -> Send:
         """Fix the workers of the epoch as those of shards."""
@@ -103,9 +105,7 @@ class Membership:
             return []
         self.control = apply_events(self.control, events)
         self.pool.loss_bisection.is_model_undefined = False
-        if any(isinstance(event.change, QUOTA_CHANGES) for event in events):
-            self.allocation = allocate_batch(self.control)
-            self._readiness = {}
+        self.table.update_members(self.control)
         return [Send(tuple(self.pool.connected_names), UpdateControl(events))]
 
     def update_routes(self, now: float) -> list[Send]:
@@ -114,17 +114,19 @@ class Membership:
         self._readiness = {} if self.pool.is_discovering(now) else self.pool.get_readiness(now)
         if not self._readiness:
             return []
-        previous_routes = self._routes
-        warm_names = self._list_warm_workers(now)
-        if self._readiness != previous_readiness or warm_names != self._warm_names:
-            self._warm_names = warm_names
-            self._compute_routes()
-            self._rebalance_time = now
-        if warm_names and now >= self._rebalance_time:
-            self._assign_shards(now)
-        if self._routes is previous_routes or self._routes == previous_routes:
+        previous_routes, previous_inputs = self.routes, (previous_readiness, self._warm_names)
+        self._warm_names = self._list_warm_workers(now)
+        is_changed = previous_inputs != (self._readiness, self._warm_names)
+        if is_changed or self._allocation is not self.table.allocation or now >= self._rebalance_time:
+            self._allocation = self.table.allocation
+            names = sorted(self._warm_names or self._readiness)
+            routes = self._compute_routes(names)
+            self._name_routes(names, routes)
+            if self._warm_names:
+                self._assign_shards(names, routes, now)
+        if self.routes is previous_routes or self.routes == previous_routes:
             return []
-        return [Send(tuple(self.pool.connected_names), UpdateRoutes(self._routes))]
+        return [Send(tuple(self.pool.connected_names), UpdateRoutes(self.routes))]
 
     def can_start_step(self, now: float) -> bool:
         has_warm_worker = bool(self._readiness and self._warm_names)
@@ -195,27 +197,26 @@ class Membership:
         return [name for name in names if name in self.pool.statuses and name not in self.failed_names]
 
     def _update_nodes(self, now: float) -> None:
-        statuses = [self.pool.statuses[name] for name in self.pool.get_readiness(now)]
+        statuses = {name: self.pool.statuses[name] for name in self.pool.get_readiness(now)}
         # Before training starts, a worker that is left out needs no custodian.
-        inputs = statuses, choose_session_key(self.list_statuses() if self.worker_names else statuses)
+        session_key = choose_session_key(self.list_statuses() if self.worker_names else statuses.values())
+        inputs = list(statuses.items()), session_key
         if self.control is self._node_control and inputs == self._node_inputs:
             return
         self._node_control, self._node_inputs = self.control, inputs
-        members = self.control.members.values()
-        node_indexes = set[int]().union(*(status.node_indexes for status in statuses))
-        if new_indexes := node_indexes - self._connected_node_indexes:
-            for member in members:
-                if any(node.index in new_indexes for node in member.nodes.values()):
-                    self._failure_times.pop(member.index, None)
-        self._connected_node_indexes = node_indexes
-        nodes = self.nodes = find_ready_nodes(self.control, *inputs)
-        is_allowed = np.array([not member.withholding_reason for member in members], bool)
-        quotas = np.array([self.allocation.quotas.get(member.member_id, 0) for member in members], np.int64)
-        is_allowed &= np.array([DenyAll() not in member.profile.rules for member in members], bool)
-        self.visit_quotas = quotas * is_allowed
-        self.can_contribute = plan_noise(nodes, self.visit_quotas > 0).can_contribute
-        self._invalid_counts = np.zeros_like(quotas)
-        self._node_pause_reason = self._describe_missing_nodes(quotas > 0)
+        if (reported := [status.node_indexes for status in statuses.values()]) != self._reported_node_indexes:
+            node_indexes = frozenset[int]().union(*reported)
+            new_indexes = [
+                each for each in node_indexes - self._connected_node_indexes if each < self.control.node_count
+            ]
+            for index in self.table.node_member_indexes[new_indexes].tolist():
+                self._failure_times.pop(index, None)
+            self._reported_node_indexes, self._connected_node_indexes = reported, node_indexes
+        self.nodes = self._status_reader.find_ready_nodes(self.control, statuses, session_key)
+        self.visit_quotas = self.table.quotas * (self.table.intervals > 0)
+        self.can_contribute = plan_noise(self.nodes, self.visit_quotas > 0).can_contribute
+        self._invalid_counts = np.zeros_like(self.visit_quotas)
+        self._node_pause_reason = self._describe_missing_nodes(self.table.quotas > 0)
 
     def _describe_missing_nodes(self, has_data: Flags) -> str | None:
         nodes = self.nodes
@@ -240,7 +241,7 @@ class Membership:
         warm_up = self.pool.warm_up
         expected_ids = (
             member_id
-            for member_id, quota in self.allocation.quotas.items()
+            for member_id, quota in self.table.allocation.quotas.items()
             if quota and self.control.members[member_id].index not in warm_up.absent_member_indexes
         )
         statuses = {name: self.pool.statuses[name] for name in self._readiness}
@@ -248,42 +249,61 @@ class Membership:
         warm_up.update_workers(statuses, self._router.workers.keys(), expected_ids, now, members)
         return self._readiness.keys() - warm_up.warming_names
 
-    def _compute_routes(self) -> None:
+    def _get_readiness(self, names: Sequence[str]) -> Flags:
+        """Return one row per enrolled member, and one column per name."""
+        columns = {name: column for column, name in enumerate(self._readiness)}
+        return self.nodes.is_ready.take(self._allocation.member_indexes, 0).take(
+            [columns[n] for n in names], 1
+        )
+
+    def _compute_routes(self, names: Sequence[str]) -> RouteIndexes:
+        member_ids, regions = tuple(self._allocation.quotas), self.pool.member_regions
+        return self._router.compute_routes(member_ids, names, regions, self._get_readiness(names))
+
+    def _name_routes(self, warm_names: list[str], warm_routes: RouteIndexes) -> None:
         """Agents connect to a warming worker in advance, and keep their warm workers until it trains."""
-        member_ids = self.allocation.quotas
-        regions = self.pool.member_regions
-        self._routes = self._warm_routes = self._router.compute_routes(member_ids, self._readiness, regions)
-        if 0 < len(self._warm_names) < len(self._readiness):
-            readiness = {name: self._readiness[name] for name in self._warm_names}
-            self._warm_routes = self._router.compute_routes(member_ids, readiness, regions)
-            self._routes = {
-                member_id: tuple(dict.fromkeys(route + self._routes[member_id]))
-                for member_id, route in self._warm_routes.items()
-            }
+        names = sorted(self._readiness)
+        routes = np.searchsorted(names, warm_names)[warm_routes]
+        if names != warm_names:
+            routes = np.hstack([routes, self._compute_routes(names)])
+        if (inputs := (self._allocation.quotas, names, routes.tobytes())) != self._route_inputs:
+            self._route_inputs = inputs
+            self.routes = name_routes(self._allocation.quotas, np.array(names, object)[routes])
 
     def _group_workers(self, names: Iterable[str]) -> tuple[HostLayout, ...]:
         domains = {name: self.pool.statuses[name].sharing_domain for name in names}
         return group_workers(self._router.workers.values(), domains)
 
-    def _assign_shards(self, now: float) -> None:
-        self._rebalance_time = now + REBALANCE_INTERVAL_SECONDS
-        load_model = self.pool.load_model
-        costs = load_model.estimate_costs(self.control)
-        slowdowns = load_model.estimate_slowdowns()
-        hosts = self.hosts or self._group_workers(self._warm_names)
-        candidates = list_candidates(
-            self._warm_routes,
-            self._readiness,
-            list_dedicated_coordinators(hosts) | self.pool.slow_hosts.list_excluded_workers(now),
-            self.pool.member_regions,
-            self._router.worker_regions,
-        )
-        shards = assign_members(candidates, costs, slowdowns, self.shards)
-        # A warm worker without members is included too, so that giving it some later needs no new epoch.
-        names = self._warm_names
-        self.needs_other_workers = bool(self.hosts) and not names <= self.worker_names
+    def _assign_shards(self, names: list[str], routes: RouteIndexes, now: float) -> None:
+        """A member that is ready nowhere has a worker all the same, because it needs an entry."""
+        pool, indexes = self.pool, self._allocation.member_indexes
+        if can_rebalance := now >= self._rebalance_time:
+            self._rebalance_time = now + REBALANCE_INTERVAL_SECONDS
+        self.needs_other_workers = bool(self.hosts) and not self._warm_names <= self.worker_names
         if self.needs_other_workers:
             return
-        if not self.hosts or should_reassign(shards, self.shards, candidates, costs, slowdowns):
-            self.shards = {name: shards.get(name, []) for name in sorted(self.worker_names or names)}
-        self.shard_costs = {name: sum(map(costs.__getitem__, shard)) for name, shard in self.shards.items()}
+        avoided_names = list_dedicated_coordinators(self.hosts or self._group_workers(names))
+        avoided_names |= pool.slow_hosts.list_excluded_workers(now)
+        is_in_region = np.zeros(routes.shape, bool)
+        if pool.member_regions:
+            regions = np.array([pool.member_regions.get(each) for each in self._allocation.quotas], object)
+            worker_regions = np.array([self._router.workers[name].region for name in names], object)
+            is_in_region = worker_regions[routes] == regions[:, np.newaxis]
+        is_ready = np.take_along_axis(self._get_readiness(names), routes, axis=1)
+        is_avoided = np.array([name in avoided_names for name in names])[routes]
+        candidates = choose_candidates(routes, is_ready, is_in_region, ~is_avoided)
+        previous = np.full(len(self.table.members), -1)
+        for column, name in enumerate(names):
+            previous[self.shards.get(name, [])] = column
+        costs = pool.load_model.estimate_costs(self.table, self.control.policy.scoring)[indexes]
+        measured = pool.load_model.estimate_slowdowns()
+        slowdowns = np.array([measured.get(name, 1.0) for name in names])
+        assigned = assign_members(
+            candidates, costs, slowdowns, previous[indexes], can_rebalance=can_rebalance
+        )
+        # A warm worker without members is included too, so that giving it some later needs no new epoch.
+        self.shards = {name: [] for name in sorted(self.worker_names or names)}
+        for column, name in enumerate(names):
+            self.shards[name] = indexes[assigned == column].tolist()
+        loads = np.bincount(assigned, costs, len(names)).tolist()
+        self.shard_costs = dict.fromkeys(self.shards, 0.0) | dict(zip(names, loads, strict=True))

@@ -3,7 +3,7 @@
 Arrays are indexed by member index.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -14,11 +14,14 @@ from guildhall.accounting.noise_floor import count_admitted_members
 from guildhall.formats.wire.step_messages import SessionKey, WorkerStatus
 
 Flags = NDArray[np.bool_]
+_NO_MINIMUM = np.iinfo(np.int64).max
 
 
 class ReadyNodes(NamedTuple):
     """The kinds of ready node that each member has."""
 
+    # Has one column per worker.
+    is_ready: Flags
     has_consenting_node: Flags
     # The lowest min_member_count of its nodes with "protected", and with "operator". 0 if it has none.
     protected_minimums: NDArray[np.int64]
@@ -50,21 +53,45 @@ def choose_session_key(statuses: Collection[WorkerStatus]) -> SessionKey | None:
     return next((key for key in keys if all(key in status.session_keys for status in statuses)), None)
 
 
-def find_ready_nodes(
-    control: ControlState, statuses: Collection[WorkerStatus], session_key: SessionKey | None
-) -> ReadyNodes:
-    def find_lowest(minimums: Iterable[Mapping[str, int]]) -> NDArray[np.int64]:
-        # The last item of a member_id remains.
-        lowest = dict(sorted((item for each in minimums for item in each.items()), reverse=True))
-        return np.array([lowest.get(member_id, 0) for member_id in control.members], np.int64)
+class StatusReader:
+    """Converts each status to arrays once, because only a few of many workers' statuses change at a time."""
 
-    consenting_ids = set[str]().union(*(each.ready_member_ids - each.noisy_member_ids for each in statuses))
-    return ReadyNodes(
-        np.array([member_id in consenting_ids for member_id in control.members], bool),
-        find_lowest(each.protected_minimums for each in statuses),
-        find_lowest(each.operator_minimums for each in statuses),
-        session_key,
-    )
+    def __init__(self) -> None:
+        self._member_count = 0
+        self._tables: dict[str, tuple[WorkerStatus, NDArray[np.int64]]] = {}
+
+    def find_ready_nodes(
+        self, control: ControlState, statuses: Mapping[str, WorkerStatus], session_key: SessionKey | None
+    ) -> ReadyNodes:
+        if self._member_count != (member_count := len(control.members)):
+            self._member_count, self._tables = member_count, {}
+        for name, status in statuses.items():
+            if name not in self._tables or self._tables[name][0] is not status:
+                self._tables[name] = status, _tabulate_status(control, status)
+        tables = [self._tables[name][1] for name in statuses]
+        indexes, is_consenting, *minimums = np.concatenate([np.zeros((0, 4), np.int64), *tables]).T
+        is_ready = np.zeros((member_count, len(tables)), bool)
+        is_ready[indexes, np.repeat(np.arange(len(tables)), [len(table) for table in tables])] = True
+        lowest = np.full((2, member_count), _NO_MINIMUM)
+        for row, values in zip(lowest, minimums, strict=True):
+            np.minimum.at(row, indexes, values)
+        lowest[lowest == _NO_MINIMUM] = 0
+        has_consenting_node = np.bincount(indexes, is_consenting, member_count) > 0
+        return ReadyNodes(is_ready, has_consenting_node, lowest[0], lowest[1], session_key)
+
+
+def _tabulate_status(control: ControlState, status: WorkerStatus) -> NDArray[np.int64]:
+    rows = [
+        (
+            control.members[member_id].index,
+            member_id not in status.noisy_member_ids,
+            min(status.protected_minimums.get(member_id, _NO_MINIMUM), _NO_MINIMUM),
+            min(status.operator_minimums.get(member_id, _NO_MINIMUM), _NO_MINIMUM),
+        )
+        for member_id in status.ready_member_ids
+        if member_id in control.members
+    ]
+    return np.array(rows, np.int64).reshape(-1, 4)
 
 
 def plan_noise(nodes: ReadyNodes, is_visited: Flags) -> NoisePlan:

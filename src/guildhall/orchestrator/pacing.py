@@ -4,7 +4,7 @@ import math
 from collections import deque
 
 from guildhall.config import OrchestratorConfig
-from guildhall.formats.wire.step_messages import StartStep
+from guildhall.orchestrator.step import Plan
 
 # Depth delays profile edits and increases the cost of a rollback, so it is limited to this much work.
 TARGET_LATENCY_SECONDS = 1.5
@@ -46,11 +46,11 @@ class Pacer:
     def record_result_interval(self, interval_seconds: float) -> None:
         self._result_intervals[-1] = max(self._result_intervals[-1], interval_seconds)
 
-    def record_plan(self, plan: StartStep) -> None:
+    def record_plan(self, plan: Plan) -> None:
         """After a large increase of the quotas, the next result takes much longer than the recent ones."""
-        if plan.typical_visit_size:
-            size_factor = max(plan.visit_sizes) / plan.typical_visit_size
-            self.record_result_interval(size_factor * plan.typical_visit_seconds)
+        if plan.message.typical_visit_size:
+            size_factor = int(plan.visit_sizes.max()) / plan.message.typical_visit_size
+            self.record_result_interval(size_factor * plan.message.typical_visit_seconds)
 
     def record_begin(self, now: float) -> None:
         self._begin_time = now

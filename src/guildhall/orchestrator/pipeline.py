@@ -22,7 +22,7 @@ from guildhall.formats.wire import step_messages as messages
 from guildhall.orchestrator.assignment import Shards
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
-from guildhall.orchestrator.plans import Planner, build_assignments
+from guildhall.orchestrator.plans import Planner, build_assignments, divide_plan
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PendingStep, Pin, PlannerState
 from guildhall.scheduling.deadlines import StepCloser
@@ -76,8 +76,8 @@ class Pipeline:
         # The steps in flight, in order: _scored, then _pending.
         self._scored: deque[ScoredStep] = deque()
         self._pending: deque[PendingStep] = deque()
-        # By step, those of _pending.
-        self._plans: dict[int, messages.StartStep] = {}
+        # See StartStep. The next plan takes these.
+        self._late_steps: dict[int, int] = {}
         # Set from the begin of next_step until its plan is sent.
         self._next_pin: Pin | None = None
         self._assigned_shards: Shards = {}
@@ -209,9 +209,9 @@ class Pipeline:
 
     def _record_undefined_loss(self) -> None:
         """The first remedy is to score updates before their sum. The bisection finds what that cannot."""
-        plans, bisection = [self._plans[step.key.step] for step in self._pending], self._pool.loss_bisection
+        plans, bisection = [step.plan for step in self._pending], self._pool.loss_bisection
         self._pool.scores_first_end_step = self.next_step + SCORES_FIRST_STEP_COUNT
-        if not (plans[0].scores_first or bisection.is_active):
+        if not (plans[0].message.scores_first or bisection.is_active):
             return
         visited_members = {
             index
@@ -219,7 +219,7 @@ class Pipeline:
             for index, can_contribute in enumerate(self.membership.can_contribute[: len(plan.reasons)])
             if can_contribute and not plan.reasons[index]
         }
-        if (index := bisection.record_abort(plans[0].key.step, visited_members)) is not None:
+        if (index := bisection.record_abort(plans[0].message.key.step, visited_members)) is not None:
             member_id = list(self.membership.control.members)[index]
             logger.warning("skipping member_id=%s: its updates make the validation loss undefined", member_id)
 
@@ -277,11 +277,12 @@ class Pipeline:
             # A member's next worker needs its cursors and totals, which follow from the parent's entries.
             if unreduced_count:
                 return sends
+            parent = self._get_reduced_state()[1]
+            sends += build_assignments(membership, self._assigned_shards, self.next_step, parent)
             self._assigned_shards = membership.shards
-            sends += build_assignments(membership, self.next_step, self._get_reduced_state()[1])
-        return [*sends, self._send_plan(self._next_pin, now)]
+        return sends + self._send_plan(self._next_pin, now)
 
-    def _send_plan(self, pin: Pin, now: float) -> Send:
+    def _send_plan(self, pin: Pin, now: float) -> list[Send]:
         membership = self.membership
         plan = self._planner.build_plan(
             self.next_step, self.committed.head.model_version, self._get_reduced_state(), now
@@ -289,12 +290,12 @@ class Pipeline:
         if not self._pending:
             self._progress_time = now
         self._pacer.record_plan(plan)
-        self._plans[plan.key.step] = plan
         backends = (self._pool.statuses[name].backend for name in membership.shards)
         self._pending.append(PendingStep(plan, pin, membership.shards, backends))
         self._next_pin = None
-        self._on_stage_end(plan.key.step, "parent_wait")
-        return Send(tuple(membership.shards), plan)
+        self._on_stage_end(plan.message.key.step, "parent_wait")
+        late_steps, self._late_steps = self._late_steps, {}
+        return list(divide_plan(plan, membership, late_steps))
 
     def _reduce_step(self, step: PendingStep, now: float) -> list[Send]:
         """Each worker sends its entries in step order, so the parent is already reduced."""
@@ -303,9 +304,7 @@ class Pipeline:
         self._pool.durations.record_step(visits, self._reduction_time and now - self._reduction_time)
         self._reduction_time = now
         member_indexes, reasons = step.entries["member_index"], step.entries["reason"]
-        self._planner.late_steps |= dict.fromkeys(
-            member_indexes[reasons == Reason.LATE].tolist(), step.key.step
-        )
+        self._late_steps |= dict.fromkeys(member_indexes[reasons == Reason.LATE].tolist(), step.key.step)
         self._pool.durations.reset_round_trips(member_indexes[reasons == Reason.NO_CUSTODIAN])
         self._pool.warm_up.absent_member_indexes = set(member_indexes[reasons == Reason.ABSENT].tolist())
         self._pool.small_group_count = int((step.entries["reason"] == Reason.SMALL_GROUP).sum())
@@ -323,7 +322,6 @@ class Pipeline:
         while self._pending and (state := self._pending[0].result) and self._pending[0].is_scored:
             step = self._pending.popleft()
             step.write_scores()
-            del self._plans[step.key.step]
             self._pool.loss_bisection.record_scored_step(step.key.step)
             self._scored.append(ScoredStep(step.create_draft(state.checkpoint), state))
             step.report_scores(self._inspector)

@@ -1,9 +1,12 @@
 """Builds the messages with which workers run a step. No I/O."""
 
+import itertools
 import random
+from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
+from msgspec.structs import replace
 
 from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
 from guildhall.accounting.entries import Reason
@@ -12,11 +15,12 @@ from guildhall.accounting.validation_draw import create_draw
 from guildhall.codecs.visits import prefers_local_visits
 from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
 from guildhall.learning.update import get_learning_rate
+from guildhall.orchestrator.assignment import Shards
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.noise_plans import plan_noise
 from guildhall.orchestrator.sends import Send
-from guildhall.orchestrator.step import PlannerState
-from guildhall.orchestrator.visit_limits import VisitLimits
+from guildhall.orchestrator.step import Plan, PlannerState
+from guildhall.orchestrator.visit_limits import compute_size_limits
 from guildhall.scheduling.deadlines import compute_grace_fraction
 from guildhall.scheduling.planning import plan_step
 
@@ -24,6 +28,17 @@ from guildhall.scheduling.planning import plan_step
 # this round trip on, if that is also this fraction of a step.
 MIN_LOCAL_SECONDS = 0.025
 MIN_LOCAL_STEP_FRACTION = 0.2
+# The fields of Plan of which StartStep has a part.
+_MEMBER_FIELDS = (
+    "reasons",
+    "quotas",
+    "discounts",
+    "period_exponents",
+    "local_flags",
+    "visit_seconds",
+    "round_trip_seconds",
+    "visit_sizes",
+)
 
 
 class Planner:
@@ -32,22 +47,20 @@ class Planner:
     def __init__(
         self, membership: Membership, period_exponents: bytes, draw_generator: random.Random
     ) -> None:
-        # See StartStep. The next plan takes these.
-        self.late_steps: dict[int, int] = {}
         self._membership = membership
         self._estimate = membership.pool.durations
         self._period_exponents = period_exponents
         self._draw_generator = draw_generator
-        self._limits: VisitLimits | None = None
         # By step in flight: the most that it can take from each member's backlog.
         self._backlog_claims: dict[int, Integers] = {}
 
     def build_plan(
         self, step: int, committed_version: int, reduced: tuple[int, PlannerState], now: float
-    ) -> StartStep:
+    ) -> Plan:
         """reduced is the latest model version whose entries are known, with its state."""
         control = self._membership.control
-        allocation = self._membership.allocation
+        table = self._membership.table
+        allocation = table.allocation
         indexes = allocation.member_indexes
         estimate = self._estimate
         estimate.add_members(len(control.members))
@@ -57,14 +70,14 @@ class Planner:
         discounts = np.zeros(member_count, np.int64)
         inputs = control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
         discounts[indexes] = compute_discounts(*inputs)
-        limits, can_contribute = self._get_limits(), self._membership.can_contribute
+        limits, can_contribute = compute_size_limits(self._membership), self._membership.can_contribute
         exponents = np.frombuffer(self._period_exponents.ljust(member_count, b"\0"), np.uint8)
         claims = {key: value for key, value in self._backlog_claims.items() if key >= reduced_version}
         backlogs = reduced_state.get_backlogs(member_count) * can_contribute
         for counts in claims.values():
             backlogs[: len(counts)] -= counts
         periods, quotas, catch_up_counts, reasons, has_rotated_quotas = plan_step(
-            step, control, allocation, 1 << exponents.astype(np.int64), backlogs, limits.sizes, estimate, now
+            step, control, table, 1 << exponents.astype(np.int64), backlogs, limits, estimate, now
         )
         self._period_exponents = np.log2(periods).astype(np.uint8).tobytes()
         # A step clears the backlog of a member that it withholds or lacks.
@@ -77,61 +90,90 @@ class Planner:
         min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
         is_local = (estimate.round_trip_seconds >= min_local_seconds) | (periods > 1)
         is_local |= prefers_local_visits(control.manifest.parameter_shapes, control.policy.visit_codec)
-        norm_discounts = {}
+        norm_discounts = np.zeros_like(discounts)
         if noise.session_key:
             is_local |= nodes.has_share_node
-            pairs = zip(indexes.tolist(), compute_norm_discounts(*inputs).tolist(), strict=True)
-            norm_discounts = {index: discount for index, discount in pairs if discount}
-        base_quotas = [quota for quota in allocation.quotas.values() if quota]
-        mean_quota = sum(base_quotas) / max(1, len(base_quotas))
-        late_steps, self.late_steps = self.late_steps, {}
-        return StartStep(
+            norm_discounts[indexes] = compute_norm_discounts(*inputs)
+        batch_size = int(table.quotas.sum())
+        mean_quota = batch_size / max(1, int(np.count_nonzero(table.quotas)))
+        message = StartStep(
             key=StepKey(self._membership.epoch, step),
             control_sequence=control.sequence,
             committed_version=committed_version,
             learning_rate=get_learning_rate(control.policy, step),
             validation_draw=create_draw(control, self._draw_generator, estimate.step_seconds, mean_quota),
-            batch_size=sum(base_quotas),
+            batch_size=batch_size,
             typical_visit_seconds=estimate.typical_visit_seconds,
-            reasons=reasons,
-            quotas=tuple(quotas.tolist()),
-            discounts=tuple(discounts.tolist()),
-            period_exponents=self._period_exponents,
-            local_flags=is_local.tobytes(),
-            visit_seconds=tuple(estimate.estimate_visit_seconds(periods).tolist()),
-            round_trip_seconds=tuple(estimate.estimate_round_trip_seconds().tolist()),
             noisy_member_count=noise.noisy_member_count,
             protected_member_count=noise.protected_member_count,
             session_key=noise.session_key,
             has_custodian=nodes.session_key is not None,
-            visit_sizes=tuple(((quotas + limits.probe_counts) * is_visited // periods).tolist()),
             typical_visit_size=estimate.typical_visit_size,
             scores_first=step < self._membership.pool.scores_first_end_step,
             has_rotated_quotas=has_rotated_quotas,
-            norm_discounts=norm_discounts,
             grace_fraction=compute_grace_fraction(int(is_visited.sum())),
-            late_steps=late_steps,
-            catch_up_counts={index: count for index, count in enumerate(catch_up_counts.tolist()) if count},
+        )
+        probe_counts = table.probe_counts * nodes.has_share_node
+        return Plan(
+            message,
+            reasons=reasons,
+            quotas=quotas,
+            catch_up_counts=catch_up_counts,
+            discounts=discounts,
+            norm_discounts=norm_discounts,
+            period_exponents=self._period_exponents,
+            local_flags=is_local,
+            visit_seconds=estimate.estimate_visit_seconds(periods),
+            round_trip_seconds=estimate.estimate_round_trip_seconds(),
+            probe_counts=probe_counts,
+            visit_sizes=(quotas + probe_counts) * is_visited // periods,
         )
 
-    def _get_limits(self) -> VisitLimits:
-        if self._limits is None or self._limits.nodes is not self._membership.nodes:
-            self._limits = VisitLimits(self._membership)
-        return self._limits
+
+def divide_plan(plan: Plan, membership: Membership, late_steps: dict[int, int]) -> Iterator[Send]:
+    """Return each worker's part. late_steps has, by member index, the step in which a member was late."""
+    table, shards = membership.table, membership.shards
+    late_parts: dict[str, dict[int, int]] = {}
+    for index, step in late_steps.items():
+        for name in membership.routes.get(table.members[index].member_id, ()):
+            late_parts.setdefault(name, {})[index] = step
+    columns = {name: np.asarray(memoryview(getattr(plan, name))) for name in _MEMBER_FIELDS}
+    if plan.message.session_key:
+        columns["norm_discounts"] = plan.norm_discounts
+
+    def count_skills(names: tuple[str, ...]) -> Counter[str]:
+        indexes = itertools.filterfalse(
+            plan.reasons.__getitem__, itertools.chain(*map(shards.__getitem__, names))
+        )
+        return Counter(itertools.chain.from_iterable(map(table.skill_names.__getitem__, indexes)))
+
+    host_counts = {host.worker_names[0]: count_skills(host.worker_names) for host in membership.hosts}
+    totals = Counter[str]()
+    for counts in host_counts.values():
+        totals.update(counts)
+    common_skills = tuple(sorted(name for name, count in totals.items() if count >= len(host_counts)))
+    for name, shard in shards.items():
+        indexes = [*shard, *late_parts.get(name, ())]
+        rows = np.array(indexes, np.intp)
+        fields: dict[str, object] = {
+            field: dict(zip(indexes, column[rows].tolist(), strict=True)) for field, column in columns.items()
+        }
+        if name in host_counts:
+            fields |= {"host_skills": tuple(sorted(host_counts[name])), "common_skills": common_skills}
+        yield Send((name,), replace(plan.message, late_steps=late_parts.get(name, {}), **fields))
 
 
-def build_assignments(membership: Membership, step: int, parent: PlannerState) -> Iterator[Send]:
+def build_assignments(
+    membership: Membership, previous_shards: Shards, step: int, parent: PlannerState
+) -> Iterator[Send]:
+    """Return the messages for the workers whose members differ from those in previous_shards."""
     cursors = dict(enumerate(parent.checkpoint.cursors.tolist()))
 
-    def build_state(member_id: str) -> MemberState:
-        member = membership.control.members[member_id]
+    def build_state(index: int) -> MemberState:
+        member = membership.table.members[index]
         member_cursors = {node.index: cursors.get(node.index, 0) for node in member.nodes.values()}
-        return MemberState(member_id, member_cursors, parent.skill_totals.get(member.index, {}))
+        return MemberState(member.member_id, member_cursors, parent.skill_totals.get(index, {}))
 
-    for host in membership.hosts:
-        host_member_ids = tuple(
-            member_id for name in host.worker_names for member_id in membership.shards[name]
-        )
-        for index, name in enumerate(host.worker_names):
-            states = tuple(map(build_state, membership.shards[name]))
-            yield Send((name,), AssignMembers(step, states, () if index else host_member_ids))
+    for name, shard in membership.shards.items():
+        if shard != previous_shards.get(name):
+            yield Send((name,), AssignMembers(step, tuple(map(build_state, shard))))

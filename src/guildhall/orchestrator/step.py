@@ -4,12 +4,13 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import numpy as np
+from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.events import Event
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepRecord
-from guildhall.accounting.schedule import advance_backlogs, count_probe_samples, list_backlogs
+from guildhall.accounting.schedule import advance_backlogs, list_backlogs
 from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
 from guildhall.accounting.validation_draw import HALF_DIFFERENCE_DTYPE
 from guildhall.errors import IntegrityError
@@ -26,7 +27,7 @@ from guildhall.formats.wire.step_messages import (
 from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.update import advance_planner_state
 from guildhall.orchestrator.assignment import Shards
-from guildhall.scheduling.durations import Integers, Visits
+from guildhall.scheduling.durations import Floats, Integers, Visits
 
 
 @dataclass(frozen=True)
@@ -50,6 +51,26 @@ class PlannerState:
 
 
 @dataclass(frozen=True)
+class Plan:
+    """message has the fields that all workers share. The others are by member index; see StartStep."""
+
+    message: StartStep
+    reasons: bytes
+    quotas: Integers
+    # The part of the quota that is taken from the member's backlog.
+    catch_up_counts: Integers
+    discounts: Integers
+    norm_discounts: Integers
+    period_exponents: bytes
+    local_flags: NDArray[np.bool_]
+    visit_seconds: Floats
+    round_trip_seconds: Floats
+    # The probe samples that a node which sends shares evaluates within its visit.
+    probe_counts: Integers
+    visit_sizes: Integers
+
+
+@dataclass(frozen=True)
 class Pin:
     """The result of a begin transaction. events lead from the parent step's control state to control."""
 
@@ -66,12 +87,13 @@ class PendingStep:
     record_scores may precede reduce_shards, because another worker's ShardUpdate can be delayed.
     """
 
-    def __init__(self, plan: StartStep, pin: Pin, shards: Shards, backends: Iterable[str]) -> None:
-        self.key = plan.key
+    def __init__(self, plan: Plan, pin: Pin, shards: Shards, backends: Iterable[str]) -> None:
+        self.plan = plan
+        self.key = plan.message.key
         # These two are set by reduce_shards.
         self.result: PlannerState | None = None
         self.entries = create_entries(0)
-        self._plan = plan
+        self._message = plan.message
         self._pin = pin
         self._shards = shards
         self._backends = tuple(sorted(set(backends)))
@@ -137,16 +159,14 @@ class PendingStep:
         self.entries = entries.take(order)
         control = self._pin.control
         inspector.write_evidence(self.entries)
-        step_quotas, indexes = np.array(self._plan.quotas, np.int64), self.entries["member_index"]
-        for index, count in self._plan.catch_up_counts.items():
-            step_quotas[index] -= count
+        step_quotas, indexes = self.plan.quotas - self.plan.catch_up_counts, self.entries["member_index"]
         backlogs = parent.get_backlogs(len(step_quotas))[indexes]
         self.entries["backlog"] = advance_backlogs(backlogs, step_quotas[indexes], self.entries)
         self.result = PlannerState(
             advance_planner_state(parent.checkpoint, self.entries),
             control,
             advance_skill_totals(parent.skill_totals, control, self.entries),
-            self._plan.period_exponents,
+            self.plan.period_exponents,
             self._shards,
             self.entries,
         )
@@ -158,26 +178,21 @@ class PendingStep:
             member_indexes=member_indexes,
             worker_indexes=entries["worker_index"][rows].astype(np.int64),
             periods=get_periods(entries)[rows],
-            quotas=self._count_processed_samples(entries[rows]),
+            quotas=self._count_processed_samples(entries)[rows],
             visit_seconds=visit_seconds[rows],
             round_trip_seconds=round_trips[rows],
-            round_trip_counts=np.where(np.frombuffer(self._plan.local_flags, bool)[member_indexes], 1, 2),
+            round_trip_counts=np.where(self.plan.local_flags[member_indexes], 1, 2),
             node_indexes=entries["node_index"][rows].astype(np.int64),
             has_update=(entries["is_protected"][rows] == 0) | (entries["status"][rows] == Status.APPLIED),
         )
 
     def _count_processed_samples(self, entries: Entries) -> Integers:
         """A node that sends shares also evaluates its member's probes within the visit."""
-        control = self._pin.control
-        counts = np.array(self._plan.quotas, np.int64)[entries["member_index"]] - entries["excluded_count"]
-        if self._plan.session_key:
-            members = list(control.members.values())
-            # A late entry does not name its node.
-            may_send_shares = (entries["is_protected"] > 0) | (entries["reason"] == Reason.LATE)
-            for row in np.flatnonzero(may_send_shares & (counts > 0)).tolist():
-                if rules := members[entries["member_index"][row]].profile.rules:
-                    counts[row] += count_probe_samples(control, rules)
-        return np.asarray(counts, np.int64)
+        indexes = entries["member_index"]
+        counts = self.plan.quotas[indexes] - entries["excluded_count"]
+        # A late entry does not name its node.
+        may_send_shares = (entries["is_protected"] > 0) | (entries["reason"] == Reason.LATE)
+        return np.asarray(counts + self.plan.probe_counts[indexes] * (may_send_shares & (counts > 0)))
 
     def get_sketches(self) -> bytes:
         return b"".join(self._updates[name].sketches for name in self._shards)
@@ -186,7 +201,7 @@ class PendingStep:
         """Call this after write_scores."""
         inspector.add_validation_sketches(b"".join(each.validation_sketches for each in self._host_results))
         controls = (pair for result in self._host_results for pair in result.label_controls)
-        inspector.add_scores(self.entries, controls, self._pin.control, self._plan.learning_rate)
+        inspector.add_scores(self.entries, controls, self._pin.control, self._message.learning_rate)
 
     def write_scores(self) -> None:
         """Complete entries. Call this once is_scored, before create_draft."""
@@ -195,7 +210,7 @@ class PendingStep:
 
     def create_draft(self, checkpoint: Checkpoint) -> StepDraft:
         control = self._pin.control
-        draw = self._plan.validation_draw
+        draw = self._message.validation_draw
         differences = sorted(
             item for message in self._scores.values() for item in message.half_differences.items()
         )
@@ -208,9 +223,9 @@ class PendingStep:
             control_sequence=control.sequence,
             events=self._pin.events,
             timestamp=self._pin.unix_time,
-            has_rotated_quotas=self._plan.has_rotated_quotas,
-            batch_size=self._plan.batch_size,
-            learning_rate=self._plan.learning_rate,
+            has_rotated_quotas=self._message.has_rotated_quotas,
+            batch_size=self._message.batch_size,
+            learning_rate=self._message.learning_rate,
             scoring=control.policy.scoring,
             validation_set=control.validation_set,
             validation_draw=draw,

@@ -103,9 +103,8 @@ class LedgerWriter:
         entries = decode_entries(record.entries)
         period_exponents = np.zeros(len(state.control.members), np.uint8)
         period_exponents[entries["member_index"]] = entries["period_exponent"]
-        member_ids = np.array(list(state.control.members))[entries["member_index"]]
         shards = {
-            name: member_ids[entries["worker_index"] == index].tolist()
+            name: entries["member_index"][entries["worker_index"] == index].tolist()
             for index, name in enumerate(record.workers)
         }
         planner_state = PlannerState(

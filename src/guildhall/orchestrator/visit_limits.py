@@ -1,36 +1,25 @@
-"""What a visit costs a node with noise, and how large it may be. No I/O."""
+"""How large the visit of a node with noise may be. No I/O."""
 
 import numpy as np
 
 from guildhall.accounting.noise_floor import FLOOR_VISIT_COUNT, get_min_sample_count
-from guildhall.accounting.schedule import MAX_STEP_QUOTA, Integers, count_probe_samples
+from guildhall.accounting.schedule import MAX_STEP_QUOTA
 from guildhall.orchestrator.membership import Membership
-from guildhall.protection.shares import MIN_ROWS_PER_SAMPLE, describe_row_shortage
+from guildhall.protection.shares import MIN_ROWS_PER_SAMPLE
 from guildhall.scheduling.planning import SizeLimits
 
 
-class VisitLimits:
-    """Valid until membership replaces its nodes, which it does whenever they or the control state change.
-
-    Arrays are indexed by member index.
-    """
-
-    def __init__(self, membership: Membership) -> None:
-        self.nodes = nodes = membership.nodes
-        control, quotas = membership.control, membership.visit_quotas
-        members, spec = list(control.members.values()), control.manifest.model
-        # A node that sends shares evaluates this many probe samples within its visit.
-        self.probe_counts: Integers = np.zeros(len(members), np.int64)
-        max_quotas = np.full(len(members), MAX_STEP_QUOTA, np.int64)
-        for index in np.flatnonzero(nodes.has_share_node).tolist():
-            self.probe_counts[index] = count_probe_samples(control, members[index].profile.rules)
-            for node in members[index].nodes.values():
-                if quotas[index] and not describe_row_shortage(spec, node.sample_count, int(quotas[index])):
-                    max_quotas[index] = min(max_quotas[index], node.sample_count // MIN_ROWS_PER_SAMPLE)
-        has_noise = nodes.has_share_node | (nodes.operator_minimums > 0)
-        # The step has the noise of this many samples in any case.
-        noise_count = max(get_min_sample_count(spec), int(quotas[has_noise].sum()))
-        max_noisy_quota = max(noise_count // FLOOR_VISIT_COUNT, quotas.max(initial=0, where=has_noise))
-        self.sizes = SizeLimits(
-            max_quotas, np.where(has_noise, max_quotas.clip(max=max_noisy_quota), max_quotas)
-        )
+def compute_size_limits(membership: Membership) -> SizeLimits:
+    nodes, quotas, table = membership.nodes, membership.visit_quotas, membership.table
+    min_count = get_min_sample_count(membership.control.manifest.model)
+    # A node with fewer rows sends no shares of its usual visit either; see describe_row_shortage.
+    owners, row_counts = table.node_member_indexes, table.node_sample_counts
+    has_rows = row_counts >= np.maximum(min_count, MIN_ROWS_PER_SAMPLE * quotas[owners])
+    is_limiting = has_rows & (nodes.has_share_node & (quotas > 0))[owners]
+    max_quotas = np.full_like(quotas, MAX_STEP_QUOTA)
+    np.minimum.at(max_quotas, owners[is_limiting], row_counts[is_limiting] // MIN_ROWS_PER_SAMPLE)
+    has_noise = nodes.has_share_node | (nodes.operator_minimums > 0)
+    # The step has the noise of this many samples in any case.
+    noise_count = max(min_count, int(quotas[has_noise].sum()))
+    max_noisy_quota = max(noise_count // FLOOR_VISIT_COUNT, quotas.max(initial=0, where=has_noise))
+    return SizeLimits(max_quotas, np.where(has_noise, max_quotas.clip(max=max_noisy_quota), max_quotas))

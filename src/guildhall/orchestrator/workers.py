@@ -12,6 +12,7 @@ from guildhall.orchestrator.slow_hosts import SlowHostDetector
 from guildhall.orchestrator.undefined_loss import LossBisection
 from guildhall.orchestrator.warm_up import WARM_UP_SECONDS, WarmUpTracker
 from guildhall.scheduling.durations import DurationEstimate
+from guildhall.scheduling.members import MemberTable
 
 # After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
 BACKOFF_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)
@@ -45,6 +46,7 @@ class WorkerPool:
         self.connected_names: list[str] = []
         self.statuses: dict[str, WorkerStatus] = {}
         self.member_regions: dict[str, str] = {}
+        self.member_table = MemberTable()
         self.load_model = LoadModel()
         self.durations = DurationEstimate()
         # The members that the latest step skipped with Reason.SMALL_GROUP.

@@ -148,7 +148,7 @@ class TimerSettings:
             (
                 (plan.visit_seconds[member_index], plan.round_trip_seconds[member_index])
                 for plan in self._plans
-                if member_index < len(plan.visit_seconds) and plan.visit_seconds[member_index]
+                if plan.visit_seconds.get(member_index)
             ),
             (typical_seconds + UNKNOWN_ROUND_TRIP_SECONDS, math.inf),
         )

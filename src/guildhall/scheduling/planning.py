@@ -7,7 +7,6 @@ import numpy as np
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.quotas import Allocation
 from guildhall.accounting.schedule import (
     compute_max_catch_up,
     compute_max_periods,
@@ -15,6 +14,7 @@ from guildhall.accounting.schedule import (
     find_reason_without_visit,
 )
 from guildhall.scheduling.durations import DurationEstimate, Integers
+from guildhall.scheduling.members import MemberTable
 from guildhall.scheduling.periods import choose_periods
 
 # Stands in for the step's duration until one is measured. It only scales the periods that are kept.
@@ -47,7 +47,7 @@ class StepSchedule(NamedTuple):
 def plan_step(
     step: int,
     control: ControlState,
-    allocation: Allocation,
+    table: MemberTable,
     previous_periods: Integers,
     backlogs: Integers,
     limits: SizeLimits,
@@ -55,7 +55,8 @@ def plan_step(
     now: float,
 ) -> StepSchedule:
     """backlogs are the samples of missed visits that no step has requested yet. No argument is changed."""
-    indexes, base_quotas = allocation.member_indexes, np.fromiter(allocation.quotas.values(), np.int64)
+    allocation = table.allocation
+    indexes, base_quotas = allocation.member_indexes, table.quotas[allocation.member_indexes]
     max_quotas, max_extended_quotas = limits.max_quotas[indexes], limits.max_extended_quotas[indexes]
     model_step_count = step - control.first_model_version
     max_periods = limit_periods(control.policy, base_quotas, model_step_count)
@@ -77,13 +78,15 @@ def plan_step(
     is_rotated = bool(allocation.tied_groups and rotated.sum() == quotas.sum() and all(rotated <= max_quotas))
     if is_rotated:
         quotas[indexes] = rotated
-    rows = zip(control.members.values(), periods.tolist(), estimate.find_slow_members(now), strict=True)
-    reasons = bytes(find_reason_without_visit(control, member, step, *row) for member, *row in rows)
+    reasons, is_slow = bytearray(len(quotas)), estimate.find_slow_members(now)
+    for index in np.flatnonzero((table.intervals != 1) | (step % periods > 0) | is_slow).tolist():
+        member, period = table.members[index], int(periods[index])
+        reasons[index] = find_reason_without_visit(control, member, step, period, bool(is_slow[index]))
     counts = np.minimum(
         np.minimum(backlogs, compute_max_catch_up(quotas)), limits.max_extended_quotas - quotas
     )
     counts = counts.clip(0) * (np.frombuffer(reasons, np.uint8) == Reason.NONE)
-    return StepSchedule(periods, quotas + counts, counts, reasons, is_rotated)
+    return StepSchedule(periods, quotas + counts, counts, bytes(reasons), is_rotated)
 
 
 def limit_periods(policy: TrainingPolicy, quotas: Integers, model_step_count: int) -> Integers:

@@ -4,14 +4,11 @@ See journal/probe-exchange.md.
 """
 
 import math
-from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import cast
 
 import numpy as np
 
-from guildhall.accounting.control import Member
-from guildhall.accounting.profiles import get_skill_names
 from guildhall.backends.selection import get_backend
 from guildhall.dataplane.peers import PeerNetwork
 from guildhall.formats.wire.peer_messages import ProbeEvaluation, Topic
@@ -36,7 +33,6 @@ class ProbeExchange:
         self._peers = peers
         self._generator = scoring.generator
         self._backend = get_backend(scoring.model).description
-        self._host_count = len(hosts)
         region = next(host.region for host in hosts if host.worker_names[0] == peers.name)
         names = [host.worker_names[0] for host in hosts if host.region == region]
         groups = (names[part] for part in split_range(0, len(names), math.ceil(len(names) / MAX_GROUP_SIZE)))
@@ -44,12 +40,10 @@ class ProbeExchange:
         # Their logit_error does not describe this host's float32 passes, so their results are not awaited.
         self._owners_with_other_backend: set[str] = set()
 
-    def assign_owners(self, visited_members: Iterable[Member]) -> dict[str, str]:
-        """Return the owner of each skill that the average host needs. All hosts pass the same members."""
+    def assign_owners(self, skills: Sequence[str]) -> dict[str, str]:
+        """All hosts pass the same skills; see StartStep.common_skills."""
         if len(self._group) == 1:
             return {}
-        counts = Counter(name for member in visited_members for name in get_skill_names(member.profile.rules))
-        skills = sorted(name for name, count in counts.items() if count >= self._host_count)
         return {name: self._group[index % len(self._group)] for index, name in enumerate(skills)}
 
     def send_result(self, step: int, skill: str, result: ProbeResult | None) -> None:

@@ -1,13 +1,22 @@
 """Which workers a member's agents stay connected to."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+import functools
+from collections.abc import Iterable, Mapping, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
 
 from guildhall.config import Endpoint
-from guildhall.data.hashing import derive_seed
+from guildhall.data.hashing import derive_seed, hash_counter
 
 Route = tuple[str, ...]
-# For each usable worker, the members that it reports ready.
-Readiness = Mapping[str, Set[str]]
+# For each member, two indexes into a list of workers. They are equal only if the list has one worker.
+RouteIndexes = NDArray[np.intp]
+
+# A worker's rank for a member is a hash below _REGION_PENALTY, plus these.
+_REGION_PENALTY = 1 << 56
+_HOST_PENALTY = 1 << 58
+_EXCLUDED = 1 << 60
 
 
 class Router:
@@ -18,41 +27,49 @@ class Router:
 
     def update_workers(self, workers: Iterable[Endpoint]) -> None:
         self.workers = {worker.name: worker for worker in workers}
-        self.worker_regions = {name: worker.region for name, worker in self.workers.items()}
-        self._rankings: dict[str, list[str]] = {}
 
     def compute_routes(
-        self, member_ids: Iterable[str], readiness: Readiness, member_regions: Mapping[str, str] = {}
-    ) -> dict[str, Route]:
-        """Return two workers per member, or one if readiness, which must not be empty, has only one."""
-        return {
-            member_id: self._compute_route(member_id, member_regions.get(member_id), readiness)
-            for member_id in member_ids
-        }
+        self,
+        member_ids: tuple[str, ...],
+        names: Sequence[str],
+        member_regions: Mapping[str, str] = {},
+        is_ready: NDArray[np.bool_] | None = None,
+    ) -> RouteIndexes:
+        """names must not be empty. is_ready[i, j] says whether worker j reports member i as ready."""
+        workers = tuple(self.workers[name] for name in names)
+        ranks, routes = _rank_workers(member_ids, tuple(map(member_regions.get, member_ids)), workers)
+        if is_ready is None:
+            return routes
+        rows = np.flatnonzero(~np.take_along_axis(is_ready, routes, axis=1).any(axis=1))
+        rows = rows[is_ready[rows].any(axis=1)]
+        # Retain an existing connection until the agents have connected to the first worker.
+        routes = routes.copy()
+        routes[rows, 1] = np.where(is_ready[rows], ranks[rows], _EXCLUDED).argmin(axis=1)
+        return routes
 
-    def _compute_route(self, member_id: str, region: str | None, readiness: Readiness) -> Route:
-        ranking = self._rank_workers(member_id)
-        if region:
-            ranking = sorted(ranking, key=lambda name: self.worker_regions[name] != region)
-        first = next(name for name in ranking if name in readiness)
-        if len(readiness) == 1:
-            return (first,)
 
-        def iterate_others() -> Iterator[str]:
-            return (name for name in ranking if name in readiness and name != first)
+def name_routes(member_ids: Iterable[str], routes: NDArray[np.str_]) -> dict[str, Route]:
+    """routes has the names of each member's workers, which may repeat."""
+    return dict(zip(member_ids, map(tuple, map(dict.fromkeys, routes.tolist())), strict=True))
 
-        other_hosts = (
-            name for name in iterate_others() if self.workers[name].host != self.workers[first].host
-        )
-        second = next(other_hosts, None) or next(iterate_others())
-        if member_id not in readiness[first] and member_id not in readiness[second]:
-            # Retain an existing connection until the agents have connected to first.
-            second = next((name for name in iterate_others() if member_id in readiness[name]), second)
-        return first, second
 
-    def _rank_workers(self, member_id: str) -> Sequence[str]:
-        if member_id not in self._rankings:
-            self._rankings[member_id] = sorted(
-                self.workers, key=lambda name: derive_seed("route", member_id, name)
-            )
-        return self._rankings[member_id]
+@functools.lru_cache(maxsize=2)
+def _rank_workers(
+    member_ids: tuple[str, ...], regions: tuple[str | None, ...], workers: tuple[Endpoint, ...]
+) -> tuple[NDArray[np.int64], RouteIndexes]:
+    """Return the ranks, and the routes: the best worker, and the best other one, on another host if any."""
+    hashes = hash_counter(_hash_names(member_ids)[:, np.newaxis], _hash_names(tuple(w.name for w in workers)))
+    ranks = (hashes % _REGION_PENALTY).astype(np.int64)
+    for region in filter(None, set(regions)):
+        is_remote = np.array([worker.region != region for worker in workers])
+        ranks[[each == region for each in regions]] += _REGION_PENALTY * is_remote
+    first = ranks.argmin(axis=1)
+    hosts = np.unique([worker.host for worker in workers], return_inverse=True)[1]
+    other_ranks = ranks + _HOST_PENALTY * (hosts == hosts[first, np.newaxis])
+    other_ranks[np.arange(len(first)), first] = _EXCLUDED
+    return ranks, np.column_stack([first, other_ranks.argmin(axis=1)])
+
+
+@functools.lru_cache(maxsize=4)
+def _hash_names(names: tuple[str, ...]) -> NDArray[np.uint64]:
+    return np.array([derive_seed("route", name) for name in names], np.uint64)

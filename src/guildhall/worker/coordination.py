@@ -4,12 +4,10 @@ It sends them the parent model, the probes and the scoring baseline, and adds th
 """
 
 import asyncio
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
 
-from guildhall.accounting.profiles import get_skill_names
 from guildhall.accounting.records import compute_sha256
 from guildhall.codecs.shares import compute_step_unit
 from guildhall.dataplane.arena import Shared
@@ -69,15 +67,10 @@ class HostCoordinator:
         self._probes = HostProbes(scoring, exchange)
         self._evaluations = HostEvaluations(scoring, collective)
 
-    async def share_probes(
-        self, plan: StepPlan, parent: Shared[ModelState], member_ids: Iterable[str]
-    ) -> None:
+    async def share_probes(self, plan: StepPlan, parent: Shared[ModelState]) -> None:
         """Send each probe as soon as it is available, so that no rule waits for another skill."""
-        members = plan.control.members
-        host_members = plan.filter_visited_members(members[member_id] for member_id in member_ids)
-        skills = get_skill_names(rule for member in host_members for rule in member.profile.rules)
-        enrolled_members = (member for member in members.values() if member.is_enrolled)
-        owners = self._exchange.assign_owners(plan.filter_visited_members(enrolled_members))
+        skills = set(plan.message.host_skills)
+        owners = self._exchange.assign_owners(plan.message.common_skills)
         owned_skills = [skill for skill, owner in owners.items() if owner == self._exchange.name]
         # A protected node's rule waits for its probe while the host has little else to do.
         job_count = PROBE_JOBS_PER_WORKER * len(self._host.worker_names) if plan.message.session_key else 1

@@ -1,7 +1,6 @@
 """A step's plan as a worker uses it."""
 
 import functools
-from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from guildhall.accounting.control import ControlState, Member
@@ -31,9 +30,6 @@ class StepPlan:
     @functools.cached_property
     def permutation_seed(self) -> int:
         return derive_permutation_seed(self.control.manifest.seed, self.message.key.epoch)
-
-    def filter_visited_members(self, members: Iterable[Member]) -> Iterator[Member]:
-        return (member for member in members if not self.message.reasons[member.index])
 
     def expects_next_visit(self, member: Member) -> bool:
         """Return whether the next step visits member, if its period and its profile stay the same."""

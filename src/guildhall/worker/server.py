@@ -232,7 +232,7 @@ class WorkerServer:
                 task.add_done_callback(self._uploads.discard)
             case _ if self._trainer:
                 if isinstance(message, step_messages.StartStep):
-                    self._raise_agent_limits(max(message.quotas, default=1))
+                    self._raise_agent_limits(max(message.quotas.values(), default=1))
                 self._trainer.handle_message(message, core.control)
 
     def _start_epoch(self, connection: Connection, message: step_messages.StartEpoch) -> None:
@@ -285,7 +285,7 @@ class WorkerServer:
         """Allow the largest valid reply: a gradient, and activations, a task and a label for each sample."""
         model = self._components.scoring.model
         has_custodian = self._config.custodian is not None
-        is_whole = model.spec.has_masked_task or has_custodian
+        is_whole = model.spec.requires_local_visits or has_custodian
         gradient_size = model.parameter_count if is_whole else model.encoder_parameter_count
         value_count = gradient_size + max_quota * (math.prod(model.cut_shape) + 2)
         channel = self._agent_channel

@@ -136,7 +136,7 @@ class Shard:
         self._fallback_limiter.drain_buckets(self._plan.control, member, request.quota)
         visit = self._create_visit(request)
         self._running_visits[member.member_id] = visit
-        return self._advance_visit(visit, visit.start_visit(now), now)
+        return self._advance_visit(visit, visit.start_visit(now), now) + self._ping_last_visits(now)
 
     def prepare_visit(self, member: Member, step: int, now: float) -> list[VisitAction]:
         """Send the parent model to the node that member's visit is likely to use in step."""
@@ -264,6 +264,10 @@ class Shard:
             self._timer_settings.record_half_of_visits(visit_seconds)
             for visit in visits:
                 visit.timers = self._compute_timers(visit.request)
+        return self._ping_last_visits(now)
+
+    def _ping_last_visits(self, now: float) -> list[ShardAction]:
+        progress, visits = self._progress, self._running_visits.values()
         tail_count = 1 + self._visit_count // TAIL_DIVISOR
         if not (self._plan.message.grace_fraction and 0 < self._unfinished_count <= tail_count):
             return []

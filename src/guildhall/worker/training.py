@@ -104,7 +104,6 @@ class EpochTrainer:
         self._has_plan = asyncio.Event()
         # By first_step.
         self._assignments: dict[int, messages.AssignMembers] = {}
-        self._host_member_ids: Sequence[str] = ()
         self._reported_cpu_seconds = time.process_time()
         self._is_stopped = False
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -184,9 +183,8 @@ class EpochTrainer:
             plan = StepPlan(replace(plan.message, has_custodian=False), plan.control)
         if assignment := self._assignments.pop(plan.step, None):
             self.shard.assign_members(assignment.members)
-            self._host_member_ids = assignment.host_member_ids
         if coordinator := self._coordinator:
-            probe_sharing = self._start_task(coordinator.share_probes(plan, parent, self._host_member_ids))
+            probe_sharing = self._start_task(coordinator.share_probes(plan, parent))
             self._start_task(coordinator.share_next_model(plan, parent.value))
         components, length = self._components, len(parent.value.weights)
         receive_probe = functools.cache(lambda skill: self._start_task(self._receive_probe(plan.step, skill)))

@@ -97,12 +97,10 @@ class AssignMembers(Message, frozen=True):
     first_step: int
     # In member index order.
     members: tuple[MemberState, ...]
-    # For a coordinator: the members of all of its host's workers.
-    host_member_ids: tuple[str, ...]
 
 
 class StartStep(Message, frozen=True):
-    """The plan of a step, which is the same for all workers. It may arrive before the parent model exists."""
+    """One worker's part of the plan of a step. It may arrive before the parent model exists."""
 
     key: StepKey
     # Must equal the sequence of the worker's control state, which the step then pins.
@@ -113,19 +111,23 @@ class StartStep(Message, frozen=True):
     batch_size: int
     # The median of the members' visit durations, or 0 if the leader has measured none.
     typical_visit_seconds: float
-    # The rest is indexed by member index. A reason is Reason.NONE if the step visits the member.
-    reasons: bytes
-    quotas: tuple[int, ...]
-    discounts: tuple[int, ...]
-    period_exponents: bytes
-    # Nonzero if the member's visit is local.
-    local_flags: bytes
+    # These are by member index, and cover the worker's members and those in late_steps.
+    # A reason is Reason.NONE if the step visits the member.
+    reasons: dict[int, int] = {}
+    quotas: dict[int, int] = {}
+    discounts: dict[int, int] = {}
+    period_exponents: dict[int, int] = {}
+    # Whether the member's visit is local.
+    local_flags: dict[int, bool] = {}
     # How long the member's visit is expected to take, or 0 if that is unknown.
-    visit_seconds: tuple[float, ...]
+    visit_seconds: dict[int, float] = {}
     # The member's round trip, transfers included, or infinity if that is unknown.
-    round_trip_seconds: tuple[float, ...]
+    round_trip_seconds: dict[int, float] = {}
     # At most how many samples the member's node processes per step of its period, its own probes included.
-    visit_sizes: tuple[int, ...]
+    visit_sizes: dict[int, int] = {}
+    # For a coordinator: the skills of its host's visited members, and those that the average host needs.
+    host_skills: tuple[str, ...] = ()
+    common_skills: tuple[str, ...] = ()
     # At most how many members the step applies with noise, and with shares. A node is visited only if that
     # reaches its min_member_count. The workers run a NoiseExchange unless noisy_member_count is 0.
     noisy_member_count: int = 0
@@ -139,13 +141,11 @@ class StartStep(Message, frozen=True):
     scores_first: bool = False
     # See StepRecord.
     has_rotated_quotas: bool = False
-    # By member index, without zeros. See the entries' column norm_discount.
+    # By member index; empty without a session_key. See the entries' column norm_discount.
     norm_discounts: dict[int, int] = {}
-    # By member index, without zeros: the part of its quota that is taken from its backlog.
-    catch_up_counts: dict[int, int] = {}
     # See scheduling.deadlines. 0 if the step cannot close early.
     grace_fraction: float = 0.0
-    # By member index, the step in which it was late. Each such entry appears in one plan.
+    # By the index of a member whose route has the worker: the step in which it was late. It appears once.
     late_steps: dict[int, int] = {}
 
 
