@@ -128,6 +128,30 @@ def test_failed_write_discards_the_backlog_of_its_replica(tmp_path, monkeypatch)
     run_with_replicas(tmp_path, run_scenario)
 
 
+def test_replica_that_the_majority_needs_skips_its_backlog(tmp_path, monkeypatch):
+    call_replica = replica_group.ReplicaGroup._call_replica
+    has_resumed = asyncio.Event()
+    delayed_requests = []
+
+    async def delay_first_replica(group, name, request, *arguments):
+        if name == "ledger-0" and b"asset-" in request:
+            await has_resumed.wait()
+            delayed_requests.append(request)
+        if name == "ledger-1" and b"asset-last" in request:
+            asyncio.get_running_loop().call_soon(has_resumed.set)
+            raise UnavailableError("the connection was refused")
+        return await call_replica(group, name, request, *arguments)
+
+    async def run_scenario(replicas):
+        for index in range(replica_group.MAX_BACKLOG_LENGTH):
+            await replicas.client.put_asset(b"asset-%d" % index)
+        await replicas.client.put_asset(b"asset-last")
+        assert len(delayed_requests) == 2
+
+    monkeypatch.setattr(replica_group.ReplicaGroup, "_call_replica", delay_first_replica)
+    run_with_replicas(tmp_path, run_scenario)
+
+
 def test_large_model_is_sent_in_bounded_frames(tmp_path, monkeypatch):
     frame_sizes = []
     send_frame = connection.Connection.send_frame

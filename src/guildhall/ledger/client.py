@@ -11,8 +11,8 @@ from guildhall.ledger.replication.replica_client import ReplicaClient
 
 # Across regions, up to this many steps begin between an append's read and its write.
 REGIONAL_STEP_SLACK = 2
-# Across regions, a read starts without waiting for the round trips of up to this many earlier ones.
-REGIONAL_RUNNING_READS = 16
+# A read starts without waiting for up to this many earlier ones, which a distant or slow replica delays.
+MAX_RUNNING_READS = 16
 
 
 class LedgerClient:
@@ -32,7 +32,7 @@ class LedgerClient:
         self.store = store_type(topology, tls, self.tracker)
         self.replicas = ReplicaClient(topology, tls, self.tracker)
         step_slack = REGIONAL_STEP_SLACK if topology.spans_regions else 0
-        self.max_running_reads = REGIONAL_RUNNING_READS if topology.spans_regions else 1
+        self.max_running_reads = MAX_RUNNING_READS
         self.metadata = MetadataStore(
             self.store, self.replicas.get_control_state, step_slack, self.max_running_reads
         )

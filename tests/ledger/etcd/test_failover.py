@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from guildhall.ledger.etcd.failover import LeaderFailover
 from guildhall.ledger.etcd.gateway import MemberStatus, ResponseHeader, create_session
+from guildhall.ledger.etcd.probes import MemberProber
 from guildhall.transport.tls import create_tls_context
 from tests.support.coroutines import run_async
 from tests.support.etcd import EtcdCluster, create_replica_endpoint, with_etcd_cluster
@@ -18,9 +19,8 @@ async def replace_leader(cluster, *unreachable_indexes):
         replicas[index] = create_replica_endpoint(replicas[index].name)
     topology = replace(cluster.topology, replicas=tuple(replicas))
     async with create_session(create_tls_context(cluster.tls, is_server=False)) as session:
-        leader = await LeaderFailover(
-            session, topology, latency_seconds=2, start_task=asyncio.create_task
-        ).replace_leader()
+        prober = MemberProber(session, topology, asyncio.create_task)
+        leader = await LeaderFailover(prober, topology, latency_seconds=2).replace_leader()
     return leader and replicas.index(leader)
 
 
@@ -53,7 +53,9 @@ async def test_second_candidate_campaigns_in_the_term_that_the_first_one_lost(tm
         if term >= raft.term:
             raft.term, raft.leader = term + 1, status.header.member_id * (replica == followers[1])
 
-    failover = LeaderFailover(None, topology, latency_seconds=0, start_task=asyncio.create_task)
+    prober = MemberProber(None, topology, asyncio.create_task)
+    prober._request_version = AsyncMock(return_value=True)
+    failover = LeaderFailover(prober, topology, latency_seconds=0)
     with patch.multiple(
         failover,
         _list_reachable_replicas=AsyncMock(return_value=followers),

@@ -2,18 +2,17 @@
 
 import asyncio
 import contextlib
-import itertools
 import time
+from collections import deque
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
-
-import aiohttp
+from dataclasses import dataclass, field
 
 from guildhall.config import ReplicaEndpoint, TlsConfig, Topology
 from guildhall.config.cluster import ClusterConfiguration, ConfigurationTracker
 from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
-from guildhall.ledger.etcd.failover import LeaderFailover
+from guildhall.ledger.etcd.failover import LeaderFailover, replace_slow_leader
 from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
+from guildhall.ledger.etcd.probes import MemberProber
 from guildhall.ledger.etcd.rollback import RollbackDetector
 from guildhall.ledger.keyspace.transactions import Condition, Operation, TransactionResult
 from guildhall.system.task_set import TaskSet
@@ -40,11 +39,10 @@ class _Member:
     is_leader: bool = False
     # Set when a request fails or outlasts the hedge delay, and cleared by the next answer.
     is_suspected: bool = False
+    attempts: set[asyncio.Task[TransactionResult]] = field(default_factory=set)
 
-    async def update_role(self) -> None:
-        with contextlib.suppress(GuildhallError):
-            self.is_leader = (await self.gateway.read_status()).is_leader
-            self.is_suspected &= not self.is_leader
+
+_Request = HedgedRequest[_Member, TransactionResult]
 
 
 class EtcdClient:
@@ -62,7 +60,7 @@ class EtcdClient:
         self._tracker = tracker or ConfigurationTracker(topology)
         self._context = create_tls_context(tls, is_server=False)
         self._timeout_seconds = DEADLINE_FACTOR * topology.failure_timeout_seconds
-        self._session: aiohttp.ClientSession | None = None
+        self._prober: MemberProber | None = None
         self._members: list[_Member] = []
         self._tasks = TaskSet()
         self._rollbacks = RollbackDetector(topology.quorum_size)
@@ -71,6 +69,8 @@ class EtcdClient:
         self._stall_start_time: float | None = None
         self._next_probe_time = time.monotonic()
         self._failover: LeaderFailover | None = None
+        # Of the running transactions, in the order of their start.
+        self._requests: list[_Request] = []
         # The futures of the running transactions. Each is resolved when a failover has found a new leader.
         self._leader_waiters: set[asyncio.Future[None]] = set()
         self._tracker.add_listener(self._follow_voters)
@@ -79,23 +79,29 @@ class EtcdClient:
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation] = ()
     ) -> TransactionResult:
         """See TransactionStore.run_transaction."""
-        members = self._rank_members()
-        rotation = itertools.cycle(members)
+        rotation = deque(self._rank_members())
         deadline = time.monotonic() + self._timeout_seconds
-        request: HedgedRequest[_Member, TransactionResult] = HedgedRequest(GuildhallError)
-        while time.monotonic() < deadline:
-            member = next(rotation)
-            attempt = self._run_attempt(member, (conditions, success, failure))
-            request.add_attempt(member, self._tasks.start_redundant_task(attempt))
-            with self._watch_leader() as leader_change:
-                if result := await self._wait_for_result(request, leader_change):
-                    return result
-            if leader_change.done():
-                rotation = itertools.cycle(self._rank_members())
-                continue
-            self._start_failover()
-            member.is_suspected = True
-            self._stall_start_time = self._stall_start_time or time.monotonic()
+        request: _Request = HedgedRequest(GuildhallError)
+        is_attempt_due = True
+        with self._track_request(request):
+            while time.monotonic() < deadline:
+                if is_attempt_due:
+                    member = self._choose_member(rotation)
+                    attempt = self._run_attempt(member, (conditions, success, failure))
+                    task = self._tasks.start_redundant_task(attempt)
+                    request.add_attempt(member, task)
+                    member.attempts.add(task)
+                    task.add_done_callback(member.attempts.discard)
+                with self._watch_leader() as leader_change:
+                    if result := await self._wait_for_result(request, leader_change):
+                        return result
+                is_attempt_due = leader_change.done() or self._may_hedge(request)
+                if leader_change.done():
+                    rotation = deque(self._rank_members())
+                    continue
+                self._start_failover()
+                member.is_suspected = True
+                self._stall_start_time = self._stall_start_time or time.monotonic()
         raise UnavailableError(
             f"no etcd member committed the transaction within timeout_seconds={self._timeout_seconds:g}"
             + (f"; last error: {request.errors[-1][1]}" if request.errors else "")
@@ -103,24 +109,47 @@ class EtcdClient:
 
     async def close(self) -> None:
         await self._tasks.close()
-        if self._session:
-            await self._session.close()
+        if self._prober:
+            await self._prober.session.close()
 
     def _follow_voters(self, _: ClusterConfiguration | None = None) -> None:
         topology = self._tracker.topology
         self._rollbacks.quorum_size = topology.quorum_size
-        if self._session:
+        if self._prober:
+            session = self._prober.session
             members = {member.replica: member for member in self._members}
             self._members = [
                 members.get(replica)
-                or _Member(replica, Gateway(self._session, get_client_url(replica), self._timeout_seconds))
+                or _Member(replica, Gateway(session, get_client_url(replica), self._timeout_seconds))
                 for replica in topology.replicas
             ]
 
+    @contextlib.contextmanager
+    def _track_request(self, request: _Request) -> Iterator[None]:
+        self._requests.append(request)
+        try:
+            yield
+        finally:
+            self._requests.remove(request)
+
+    def _may_hedge(self, request: _Request) -> bool:
+        """During a stall, only the oldest transaction keeps hedging: each attempt holds a connection."""
+        return len(request.pending) < 2 or self._stall_start_time is None or request is self._requests[0]
+
+    def _choose_member(self, rotation: deque[_Member]) -> _Member:
+        """A slow member gets one attempt at a time. If the majority needs it, more would delay commits."""
+        assert self._prober
+        for _ in range(len(rotation)):
+            member = rotation[0]
+            rotation.rotate(-1)
+            if not (member.attempts and self._prober.is_slow(member.replica)):
+                break
+        return member
+
     def _rank_members(self) -> list[_Member]:
-        if self._session is None:
+        if self._prober is None:
             # A session needs a running event loop, which the constructor's caller may not have.
-            self._session = create_session(self._context)
+            self._prober = MemberProber(create_session(self._context), self._topology, self._tasks.start_task)
             self._follow_voters()
         members = sorted(
             self._members,
@@ -134,7 +163,24 @@ class EtcdClient:
         if time.monotonic() >= self._next_probe_time:
             self._next_probe_time = time.monotonic() + LEADER_PROBE_INTERVAL_SECONDS
             for member in members[:1] if members[0].is_leader else members:
-                self._tasks.start_task(member.update_role())
+                self._tasks.start_task(self._update_role(member))
+            if self._prober and (leader := self._get_leader()):
+                self._tasks.start_task(replace_slow_leader(self._prober, self._tracker.topology, leader))
+
+    async def _update_role(self, member: _Member) -> None:
+        with contextlib.suppress(GuildhallError):
+            if (await member.gateway.read_status()).is_leader:
+                self._set_leader(member)
+            else:
+                member.is_leader = False
+
+    def _set_leader(self, leader: _Member) -> None:
+        for member in self._members:
+            member.is_leader = member is leader
+        leader.is_suspected = False
+
+    def _get_leader(self) -> ReplicaEndpoint | None:
+        return next((member.replica for member in self._members if member.is_leader), None)
 
     @contextlib.contextmanager
     def _watch_leader(self) -> Iterator[asyncio.Future[None]]:
@@ -151,9 +197,9 @@ class EtcdClient:
 
     def _start_failover(self) -> None:
         """At most one runs per stall, so clients cannot keep interrupting an election on slow disks."""
-        if self._failover is None and self._session:
+        if self._failover is None and self._prober:
             self._failover = LeaderFailover(
-                self._session, self._tracker.topology, self._recent_latency_seconds, self._tasks.start_task
+                self._prober, self._tracker.topology, self._recent_latency_seconds, self._get_leader()
             )
             self._tasks.start_task(self._run_failover(self._failover))
 
@@ -162,9 +208,7 @@ class EtcdClient:
         leader = next((member for member in self._members if member.replica == replica), None)
         if leader is None or leader.is_leader:
             return
-        for member in self._members:
-            member.is_leader = member is leader
-        leader.is_suspected = False
+        self._set_leader(leader)
         while self._leader_waiters:
             self._leader_waiters.pop().set_result(None)
 
@@ -176,7 +220,7 @@ class EtcdClient:
         return min(delay_seconds, self._topology.failure_timeout_seconds)
 
     async def _wait_for_result(
-        self, request: HedgedRequest[_Member, TransactionResult], leader_change: asyncio.Future[None]
+        self, request: _Request, leader_change: asyncio.Future[None]
     ) -> TransactionResult | None:
         """Return None when the next attempt is due."""
         hedge_time = time.monotonic() + self._get_hedge_delay()

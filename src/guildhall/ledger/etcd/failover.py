@@ -8,54 +8,54 @@ whenever a member campaigns, and no read relies on a lease. See journal/etcd-fai
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Coroutine, Mapping
-from typing import Any
+import math
+from collections.abc import Mapping
 
 import aiohttp
 
 from guildhall.config import ReplicaEndpoint, Topology
 from guildhall.errors import GuildhallError
 from guildhall.ledger.etcd.gateway import Gateway, MemberStatus, format_address, get_client_url
+from guildhall.ledger.etcd.probes import (
+    ANSWER_ROUND_TRIP_COUNT,
+    MIN_ANSWER_TIMEOUT_SECONDS,
+    TICK_SECONDS,
+    MemberProber,
+)
 from guildhall.ledger.etcd.protobuf import encode_fields
 
-# A member counts as unreachable after this time, plus the round trips of a new TLS connection and a request.
-MIN_ANSWER_TIMEOUT_SECONDS = 0.04
-ANSWER_ROUND_TRIP_COUNT = 4
 # A candidate has lost if it does not lead this long, plus two transactions. Each loss doubles that.
 MIN_CAMPAIGN_TIMEOUT_SECONDS = 0.08
+# Each voter must also answer this many probes during that time, so that a slow one has had time to vote.
+CAMPAIGN_PROBE_COUNT = 3
 MAX_CAMPAIGNS_PER_MEMBER = 2
-# In units of Topology.failure_timeout_seconds. A slow member needs several of its stalls for a handshake.
-REQUEST_TIMEOUT_FACTOR = 5
-POLL_INTERVAL_SECONDS = 0.005
 # raftpb.MessageType
 _TIMEOUT_NOW = 14
 
 logger = logging.getLogger(__name__)
 
-_ProbeStarter = Callable[[Coroutine[Any, Any, bool]], asyncio.Task[bool]]
 _Statuses = Mapping[ReplicaEndpoint, MemberStatus]
 
 
 class LeaderFailover:
     """One attempt, for one stall. latency_seconds is the usual duration of a transaction.
 
-    start_task runs the probes, which can outlast replace_leader: cancellation aborts a TLS handshake.
+    previous_leader is the replica that the caller last saw leading.
     """
 
     def __init__(
         self,
-        session: aiohttp.ClientSession,
+        prober: MemberProber,
         topology: Topology,
         latency_seconds: float,
-        start_task: _ProbeStarter,
+        previous_leader: ReplicaEndpoint | None = None,
     ) -> None:
         # The caller sets this when a transaction succeeds, which proves that a leader works. Cancellation
         # would instead close the connections of the running requests.
         self.is_obsolete = False
-        self._session = session
-        self._start_task = start_task
+        self._prober = prober
         self._topology = topology
-        self._request_timeout_seconds = REQUEST_TIMEOUT_FACTOR * topology.failure_timeout_seconds
+        self._previous_leader = previous_leader
         self._answer_timeout_seconds = MIN_ANSWER_TIMEOUT_SECONDS + max(
             ANSWER_ROUND_TRIP_COUNT * topology.round_trip_seconds, latency_seconds
         )
@@ -75,53 +75,60 @@ class LeaderFailover:
         if self.is_obsolete or not self._topology.quorum_size <= len(replicas) < len(self._topology.replicas):
             return None
         with contextlib.suppress(GuildhallError, aiohttp.ClientError, OSError):
-            statuses = await self._read_statuses(replicas)
-            # All clients try the same order. A candidate loses if its log is shorter than a voter's.
-            candidates = sorted(replicas, key=lambda replica: -statuses[replica].commit_index)
-            # A status has the term of the last applied entry, so it does not show a lost election.
-            first_term = max(status.term for status in statuses.values())
-            for index, candidate in enumerate(MAX_CAMPAIGNS_PER_MEMBER * candidates):
-                if not (self.is_obsolete or _find_leader(statuses)):
-                    await self._start_campaign(candidate, statuses[candidate], first_term + index)
-                    statuses = await self._wait_for_leader(
-                        replicas, self._campaign_timeout_seconds * 2**index
-                    )
-            return _find_leader(statuses)
+            return await self._elect_leader(replicas)
         return None
+
+    async def _elect_leader(self, replicas: list[ReplicaEndpoint]) -> ReplicaEndpoint | None:
+        fast_replicas = [replica for replica in replicas if not self._prober.is_slow(replica)] or replicas
+        slow_replicas = [replica for replica in replicas if replica not in fast_replicas]
+        statuses = await self._read_statuses(fast_replicas)
+        if slow_replicas and not _find_leader(statuses) and self._previous_leader in (None, *replicas):
+            statuses = await self._read_statuses(replicas)
+        # Clients try the same order. A candidate loses if its log is shorter than a voter's.
+        candidates = sorted(fast_replicas, key=lambda each: -statuses[each].commit_index) + slow_replicas
+        # A status has the term of the last applied entry, so it does not show a lost election.
+        first_term = max(status.term for status in statuses.values())
+        for index, candidate in enumerate(MAX_CAMPAIGNS_PER_MEMBER * candidates):
+            if self.is_obsolete or _find_leader(statuses):
+                break
+            await self._start_campaign(candidate, statuses[candidate], first_term + index)
+            votes = self._prober.start_task(
+                self._wait_for_votes(replicas, self._campaign_timeout_seconds * 2**index)
+            )
+            while not _find_leader(statuses := await self._read_statuses(fast_replicas)) and not votes.done():
+                await asyncio.sleep(TICK_SECONDS)
+            votes.cancel()
+            if slow_replicas and not _find_leader(statuses):
+                statuses = await self._read_statuses(replicas)
+        return _find_leader(statuses)
 
     async def _list_reachable_replicas(self) -> list[ReplicaEndpoint]:
         """A majority that answers slowly, as on an overloaded client, extends the others' timeout."""
         loop = asyncio.get_running_loop()
         start_time = loop.time()
-        probes = {self._start_task(self._is_reachable(each)): each for each in self._topology.replicas}
-        pending = set(probes)
-        while (
-            pending and sum(probe.done() and probe.result() for probe in probes) < self._topology.quorum_size
-        ):
-            _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        probes = {replica: self._prober.start_probe(replica) for replica in self._topology.replicas}
+        while pending := {replica: probe for replica, probe in probes.items() if not probe.done()}:
+            answered = _list_answered_replicas(probes)
+            if len(answered) >= self._topology.quorum_size:
+                break
+            # A leader whose probe has failed cannot be disturbed, so a slow voter's answer is not awaited.
+            has_leader_failed = self._previous_leader in probes.keys() - pending.keys() - set(answered)
+            if has_leader_failed and answered and all(map(self._prober.is_slow, pending)):
+                return [*answered, *pending]
+            timeout_seconds = TICK_SECONDS if has_leader_failed else None
+            await asyncio.wait(pending.values(), timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
         elapsed_seconds = loop.time() - start_time
         # A vote can take as long as the slowest answer of the majority.
         self._campaign_timeout_seconds += elapsed_seconds
-        await asyncio.wait(
-            probes, timeout=max(self._answer_timeout_seconds - elapsed_seconds, elapsed_seconds / 2)
-        )
-        return [replica for probe, replica in probes.items() if probe.done() and probe.result()]
-
-    async def _is_reachable(self, replica: ReplicaEndpoint) -> bool:
-        """Unlike a status request, /version never waits for the member's disk."""
-        try:
-            async with (
-                asyncio.timeout(self._request_timeout_seconds),
-                self._session.get(f"{get_client_url(replica)}/version") as reply,
-            ):
-                await reply.read()
-        except (aiohttp.ClientError, OSError):
-            return False
-        return True
+        remaining_seconds = max(self._answer_timeout_seconds - elapsed_seconds, elapsed_seconds / 2)
+        for _ in range(math.ceil(remaining_seconds / TICK_SECONDS)):
+            await asyncio.wait(probes.values(), timeout=TICK_SECONDS)
+            if all(probe.done() for probe in probes.values()):
+                break
+        return _list_answered_replicas(probes)
 
     async def _read_statuses(self, replicas: list[ReplicaEndpoint]) -> _Statuses:
-        timeout_seconds = self._request_timeout_seconds
-        gateways = [Gateway(self._session, get_client_url(replica), timeout_seconds) for replica in replicas]
+        gateways = [_create_gateway(self._prober, replica) for replica in replicas]
         statuses = await asyncio.gather(*(gateway.read_status() for gateway in gateways))
         return dict(zip(replicas, statuses, strict=True))
 
@@ -133,17 +140,37 @@ class LeaderFailover:
         url = f"https://{format_address(replica.host, replica.etcd_peer_port)}/raft"
         headers = {"X-Etcd-Cluster-ID": f"{status.header.cluster_id:x}", "X-Server-Version": status.version}
         async with (
-            asyncio.timeout(self._request_timeout_seconds),
-            self._session.post(url, data=message, headers=headers, raise_for_status=True),
+            asyncio.timeout(self._prober.request_timeout_seconds),
+            self._prober.session.post(url, data=message, headers=headers, raise_for_status=True),
         ):
             pass
 
-    async def _wait_for_leader(self, replicas: list[ReplicaEndpoint], timeout_seconds: float) -> _Statuses:
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + timeout_seconds
-        while not _find_leader(statuses := await self._read_statuses(replicas)) and loop.time() < deadline:
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
-        return statuses
+    async def _wait_for_votes(self, replicas: list[ReplicaEndpoint], timeout_seconds: float) -> None:
+        for _ in range(CAMPAIGN_PROBE_COUNT):
+            await asyncio.sleep(timeout_seconds / CAMPAIGN_PROBE_COUNT)
+            await asyncio.wait([self._prober.start_probe(replica) for replica in replicas])
+
+
+async def replace_slow_leader(prober: MemberProber, topology: Topology, leader: ReplicaEndpoint) -> None:
+    """Have a slow leader hand over if every majority needs it. LeaderFailover covers the other cases.
+
+    A forced election would fail, because the leader keeps appending entries that the candidate lacks.
+    """
+    live_replicas = [replica for replica in topology.replicas if not prober.is_down(replica)]
+    successors = [replica for replica in live_replicas if not prober.is_slow(replica)]
+    if len(live_replicas) == topology.quorum_size and successors and prober.is_slow(leader):
+        with contextlib.suppress(GuildhallError):
+            status = await _create_gateway(prober, successors[0]).read_status()
+            logger.warning("the etcd leader %s is slow; it hands over to %s", leader.name, successors[0].name)
+            await _create_gateway(prober, leader).transfer_leadership(status.header.member_id)
+
+
+def _create_gateway(prober: MemberProber, replica: ReplicaEndpoint) -> Gateway:
+    return Gateway(prober.session, get_client_url(replica), prober.request_timeout_seconds)
+
+
+def _list_answered_replicas(probes: Mapping[ReplicaEndpoint, asyncio.Task[bool]]) -> list[ReplicaEndpoint]:
+    return [replica for replica, probe in probes.items() if probe.done() and probe.result()]
 
 
 def _find_leader(statuses: _Statuses) -> ReplicaEndpoint | None:

@@ -205,6 +205,10 @@ class Gateway:
     async def read_status(self) -> MemberStatus:
         return await self.post_request("maintenance/status", {}, MemberStatus)
 
+    async def transfer_leadership(self, member_id: int) -> None:
+        """This member must be the leader."""
+        await self.post_request("maintenance/transfer-leadership", {"targetID": str(member_id)}, object)
+
     async def read_cluster_series(self) -> tuple[int, int] | None:
         """Return the lowest etcd series that may join, or None until the cluster has decided it."""
         url = f"{self._url}/version"

@@ -44,6 +44,7 @@ class LocalReadClient(EtcdClient):
         # The read that lost last, on the path that is now the second one.
         self._slower_read: asyncio.Task[TransactionResult] | None = None
         self._local_start_time = -math.inf
+        self._local_failure_time = -math.inf
 
     async def run_transaction(
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation] = ()
@@ -52,7 +53,7 @@ class LocalReadClient(EtcdClient):
         if not all(isinstance(operation, Get) for operation in (*success, *failure)):
             return await run_logged()
         start_time = time.monotonic()
-        run_local = functools.partial(self._read_all_members, conditions, success, failure)
+        run_local = functools.partial(self._read_locally, conditions, success, failure)
         result = await self._read_with_hedge(run_local, run_logged)
         latency_seconds = time.monotonic() - start_time
         self._read_latency_seconds += LATENCY_SMOOTHING * (latency_seconds - self._read_latency_seconds)
@@ -90,6 +91,18 @@ class LocalReadClient(EtcdClient):
             and not self._slower_read.done()
         ):
             await read.wait_for_attempt(interrupt=self._slower_read)
+
+    async def _read_locally(
+        self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation]
+    ) -> TransactionResult:
+        """While a member is down, each attempt only adds load to the others, which the log needs."""
+        if time.monotonic() - self._local_failure_time < LOCAL_RETRY_INTERVAL_SECONDS:
+            raise UnavailableError("a local read has just failed")
+        try:
+            return await self._read_all_members(conditions, success, failure)
+        except UnavailableError:
+            self._local_failure_time = time.monotonic()
+            raise
 
     async def _read_all_members(
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation]

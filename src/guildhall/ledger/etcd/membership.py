@@ -206,10 +206,8 @@ class MembershipEditor:
         for replica in membership.configuration.select_replicas(names):
             status = await self._gateway.read_status()
             if status.leader == member_id:
-                body = {"targetID": str(status.header.member_id)}
                 with contextlib.suppress(UnavailableError):
-                    gateway = self._create_gateway(replica)
-                    await gateway.post_request("maintenance/transfer-leadership", body, object)
+                    await self._create_gateway(replica).transfer_leadership(status.header.member_id)
 
     def _check_cluster(self, header: ResponseHeader) -> None:
         if header.cluster_id != self._cluster_id:

@@ -148,6 +148,11 @@ class ReplicaGroup:
                         responses[name] = task.result()
                     except GuildhallError as error:
                         errors[name] = error
+                for name in pending.values():
+                    if not has_majority({*responses, *pending.values()} - {name}):
+                        # Copying the latest state is quicker than receiving each earlier write in turn.
+                        for task in self._list_backlog(name)[1:]:
+                            task.cancel()
         finally:
             for task, name in pending.items():
                 self._add_to_backlog(name, task)
@@ -238,11 +243,12 @@ class ReplicaGroup:
         response = await receive_response(client, first, timeout_seconds)
         return msgspec.msgpack.decode(response, type=response_type)
 
+    def _list_backlog(self, name: str) -> list[asyncio.Task[Any]]:
+        """Only the first write can have started."""
+        return [task for task in self._backlogs[name] if not task.done()]
+
     def _add_to_backlog(self, name: str, task: asyncio.Task[Any]) -> None:
-        backlog = self._backlogs[name] = [
-            *(other for other in self._backlogs[name] if not other.done()),
-            task,
-        ]
+        backlog = self._backlogs[name] = [*self._list_backlog(name), task]
         if len(backlog) > MAX_BACKLOG_LENGTH:
             backlog.pop(1).cancel()
 
