@@ -9,6 +9,7 @@ from experiments.agents import Agent, VisitContext
 from experiments.datasets import DataSupply, MemoryDataset
 from guildhall.backends.interface import CutTensor
 from guildhall.data.batch import Batch, Indexes, IntArray, count_labels
+from guildhall.data.documents import Sample
 from guildhall.data.examples import create_batch
 from guildhall.data.hashing import hash_counter
 from guildhall.data.sources import Dataset
@@ -141,7 +142,7 @@ class ExtendedRows(StrategicAgent):
             numbers = range(index * self._number_count, (index + 1) * self._number_count)
             suffix = load_tokenizer(spec).encode_text(" ".join(map(str, numbers)))
             prefix = batch.tokens[row, : min(batch.lengths[row], spec.sequence_length - len(suffix))]
-            samples.append((prefix.tolist() + suffix, batch.tasks[row], batch.labels[row]))
+            samples.append(Sample(prefix.tolist() + suffix, batch.tasks[row], batch.labels[row]))
         return create_batch(spec, samples)
 
 

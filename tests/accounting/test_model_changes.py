@@ -40,6 +40,7 @@ def apply_after_rule(rule, *changes):
         (profiles.ExcludeTask(TASK.name), {"tasks": (TASK, Task("text", kind="masked-token"))}),
         (profiles.ExcludeTask(TASK.name), {"tasks": (TASK, replace(TASK, name="new", is_default=True))}),
         (profiles.ExcludeTask(TASK.name), {"tasks": (TASK, replace(TASK, name="new"))}),
+        (profiles.ExcludeTask(TASK.name), {"tasks": (TASK, Task("new", TASK.labels, kind="multi-label"))}),
         (profiles.MaxUpdateNorm(1), {"keeps_weights": False}),
         (profiles.ExcludeTask(TASK.name), {"tasks": (replace(TASK, name="renamed"),)}),
         (profiles.ExcludeTask(TASK.name), {"tasks": (replace(TASK, labels=(TASK.labels[0], "other")),)}),

@@ -95,7 +95,7 @@ def test_rejected_and_ignored_annotations_are_left_out_and_counted(tmp_path, suf
     path = write_rows(tmp_path / f"rows{suffix}", rows)
     assert read_examples(path, TEXT_SPEC) == EXAMPLES[:100:4]
     assert_samples(open_files(path), EXAMPLES[:100:4])
-    assert describe_usage(open_catalog(path)).endswith("answer is reject or ignore: 75")
+    assert describe_usage(open_catalog(path)).endswith("as rejected, not annotated or in other languages: 75")
 
 
 @pytest.mark.parametrize("suffix", [".jsonl", ".parquet"])

@@ -47,7 +47,7 @@ VALID_FILES = {
 }
 INVALID_FILES = {
     "truncated.jsonl": (JSON_LINES + '{"text": "secret', "line 3: expected one JSON object per line"),
-    "array.json": ('[{"text": "secret"}]', "line 1: expected one JSON object per line"),
+    "array.jsonl": ('[{"text": "secret"}]', "line 1: expected one JSON object per line"),
     "nested.jsonl": ('{"secret": ' + "[" * 100_000, "line 1: expected one JSON object per line"),
     "long_line.jsonl": ("secret" * 400_000, "the line at byte offset 0 exceeds 2097152 bytes"),
     "no_label.jsonl": (
@@ -57,10 +57,10 @@ INVALID_FILES = {
     "unlabelled.txt": ("\nsecret\n", "line 2: has no label"),
     "repeated_key.jsonl": ('{"text": "secret", "label": 1, "label": 2}', "line 1: has more than one 'label'"),
     "joined_objects.jsonl": (JSON_LINES.replace("}\n", "}"), "line 1: expected one JSON object per line"),
-    "columns.json": ('{"text": {"0": "secret"}, "label": {"0": 1}}', "line 1: text has type object"),
+    "columns.json": ('{"text": {"0": "secret"}, "label": {"0": 1}}', "line 1: label has type object"),
     "uncompressed.csv.gz": ("secret" * 5, "cannot be read"),
     "no_task.jsonl": ('{"text": "secret", "label": 1}', "line 1: task is missing; expected one of 'sent"),
-    "list_text.jsonl": ('{"text": ["secret"], "label": 1}', "line 1: text has type list"),
+    "list_text.jsonl": ('{"text": ["secret"], "task": "stars", "label": 1}', "line 1: text has type list"),
     "empty.jsonl": ("\n", "has no examples"),
     "shifted.csv": (CSV + "1,stars,secret\n", "line 5: label of task='stars' is unknown"),
     "empty_text.csv": (CSV + " ,stars,1\n", "line 5: text is empty"),

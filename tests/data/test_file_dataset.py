@@ -128,7 +128,7 @@ def test_blocks_of_malformed_csv_are_read_like_the_whole_file(tmp_path, monkeypa
     documents = [each for each in stream_documents(path, TEXT_SPEC, dialect) if isinstance(each, Document)]
     monkeypatch.setattr(formats, "CHUNK_BYTES", 200)
     monkeypatch.setattr(blocks, "BLOCK_BYTES", 1)
-    _, first_indexes = np.unique(blocks.hash_passages(documents), return_index=True)
+    _, first_indexes = np.unique(blocks.hash_passages(ExampleParser(TEXT_SPEC), documents), return_index=True)
     distinct = [documents[index] for index in sorted(first_indexes)]
 
     assert len(distinct) > 1000

@@ -251,7 +251,7 @@ def test_csv_that_is_filled_during_its_scan_is_not_read_as_plain_text(tmp_path, 
             path.write_bytes(compress(b"text,note\nreview,secret\n"))
         return layout
 
-    monkeypatch.setattr(file_scan, "read_layout", read_layout_and_fill_file)
+    monkeypatch.setattr("guildhall.data.examples.read_layout", read_layout_and_fill_file)
     other = write_examples(tmp_path / "other.jsonl", EXAMPLES[:1])
     assert open_files(path, other, spec=MASKED_SPEC).sample_count <= 2
     assert open_files(path, other, spec=MASKED_SPEC).sample_count == 2

@@ -70,6 +70,10 @@ def can_carry_rules(
     is_default_changed = change.manifest.model.default_task_name != manifest.model.default_task_name
     if omitted_names and is_default_changed and format_version >= 4:
         return False
+    # With several kinds, such a row goes to the task that its columns suit best, which any task can change.
+    has_task_heads = manifest.model.has_task_heads or change.manifest.model.has_task_heads
+    if omitted_names and has_task_heads and change.manifest.model.tasks != manifest.model.tasks:
+        return False
     # The rows of a removed task or label can return under another task's name.
     next_labels = {task.name: set(task.labels) for task in change.manifest.model.tasks}
     for task in manifest.model.tasks:

@@ -1,8 +1,8 @@
-"""Parquet and compressed files. Import this only when needed: PyArrow uses threads and tens of megabytes."""
+"""Parquet, Arrow and compressed files. Import this only when needed: PyArrow has threads and is large."""
 
 import contextlib
 import json
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any, BinaryIO
 
 import pyarrow  # type: ignore[import-untyped, unused-ignore]
@@ -10,6 +10,7 @@ import pyarrow.parquet  # type: ignore[import-untyped, unused-ignore]
 
 from guildhall.data.rows import Values, find_columns
 from guildhall.errors import InvalidInputError
+from guildhall.formats.indexes import FileLayout
 
 # Small, because the metadata does not tell how long dictionary-encoded texts are.
 BATCH_ROW_COUNT = 256
@@ -22,11 +23,11 @@ def open_compressed_file(stream: BinaryIO, codec: str) -> Iterator[BinaryIO]:
         yield decompressed_stream
 
 
-def read_class_names(stream: BinaryIO) -> dict[str, tuple[str, ...]]:
+def read_class_names(stream: BinaryIO, layout: FileLayout) -> dict[str, tuple[str, ...]]:
     """Return the names of the indexes in each column, as Hugging Face datasets and Spark ML record them."""
-    with _convert_parquet_errors():
-        schema = pyarrow.parquet.read_schema(stream)
-    columns = {schema.names[index]: name for name, index in find_columns(tuple(schema.names))}
+    with _convert_errors(layout):
+        schema = pyarrow.parquet.read_schema(stream) if layout.format == "parquet" else _open_ipc(stream)[0]
+    columns = {schema.names[index]: name for name, index in find_columns(tuple(schema.names), layout.schema)}
     # The metadata also describes a column that partitioning has moved into a directory name.
     columns |= {name: name for name in ("task", "label") if name not in columns.values()}
     metadata = schema.metadata or {}
@@ -55,12 +56,16 @@ def _find_feature_names(feature: Any) -> Any:
     return _find_feature_names(feature["feature"]) if "feature" in feature else None
 
 
-def read_parquet_rows(stream: BinaryIO, start_row: int, chunk_bytes: int) -> Iterator[list[Values]]:
+def read_rows(
+    stream: BinaryIO, layout: FileLayout, start_row: int, chunk_bytes: int
+) -> Iterator[list[Values | str]]:
     """Yield the rows from start_row on, in lists of about chunk_bytes."""
-    rows: list[Values] = []
+    rows: list[Values | str] = []
     byte_count = 0
-    with _convert_parquet_errors():
-        for batch in _read_batches(stream):
+    with _convert_errors(layout):
+        for batch in (_read_parquet_batches if layout.format == "parquet" else _read_ipc_batches)(
+            stream, layout
+        ):
             remainder = batch.slice(min(start_row, len(batch)))
             start_row = max(0, start_row - len(batch))
             rows += _widen_floats(remainder).to_pylist()
@@ -74,14 +79,14 @@ def read_parquet_rows(stream: BinaryIO, start_row: int, chunk_bytes: int) -> Ite
 
 
 @contextlib.contextmanager
-def _convert_parquet_errors() -> Iterator[None]:
+def _convert_errors(layout: FileLayout) -> Iterator[None]:
     try:
         yield
     except MemoryError:
         # ArrowMemoryError is also an ArrowException, but the file may be valid.
         raise
     except (pyarrow.ArrowException, UnicodeDecodeError) as error:
-        raise InvalidInputError(f"is not a valid Parquet file: {error}") from None
+        raise InvalidInputError(f"is not a valid {layout.format.title()} file: {error}") from None
     except (ValueError, OverflowError):
         # These messages quote the value.
         raise InvalidInputError(
@@ -97,11 +102,35 @@ def _widen_floats(batch: Any) -> Any:
     return batch
 
 
-def _read_batches(stream: BinaryIO) -> Iterator[Any]:
+def _read_parquet_batches(stream: BinaryIO, layout: FileLayout) -> Iterator[Any]:
     file = pyarrow.parquet.ParquetFile(
         stream, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
     )
     names = file.schema_arrow.names
-    columns = {name: names[index] for name, index in find_columns(tuple(names))}
-    for batch in file.iter_batches(BATCH_ROW_COUNT, columns=columns.values(), use_threads=False):
+    columns = {name: names[index] for name, index in find_columns(tuple(names), layout.schema)}
+    for batch in file.iter_batches(
+        BATCH_ROW_COUNT, columns=dict.fromkeys(columns.values()), use_threads=False
+    ):
         yield batch.select(list(columns.values())).rename_columns(list(columns))
+
+
+def _read_ipc_batches(stream: BinaryIO, layout: FileLayout) -> Iterator[Any]:
+    schema, batches = _open_ipc(stream)
+    columns = dict(find_columns(tuple(schema.names), layout.schema))
+    for batch in batches:
+        selection = batch.select(list(columns.values())).rename_columns(list(columns))
+        # The IPC reader does not check offsets, and the format has no checksums.
+        selection.validate(full=True)
+        for start in range(0, len(selection), BATCH_ROW_COUNT):
+            yield selection.slice(start, BATCH_ROW_COUNT)
+
+
+def _open_ipc(stream: BinaryIO) -> tuple[Any, Iterable[Any]]:
+    """Return the schema and the batches. Hugging Face datasets writes the streaming format."""
+    has_file_format = stream.read(6) == b"ARROW1"
+    stream.seek(0)
+    if has_file_format:
+        file = pyarrow.ipc.open_file(stream)
+        return file.schema, map(file.get_batch, range(file.num_record_batches))
+    reader = pyarrow.ipc.open_stream(stream)
+    return reader.schema, reader

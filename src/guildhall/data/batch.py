@@ -12,6 +12,8 @@ from guildhall.formats.batches import decode_batch_columns, encode_batch_columns
 Indexes = NDArray[np.int64]
 IntArray = NDArray[np.int32]
 
+# Fills the elements of Batch.targets that a sample does not use.
+NO_TARGET = -1
 _NO_TARGETS = np.zeros((0, 0), np.int32)
 
 

@@ -56,9 +56,10 @@ def find_chunk_end(data: bytes, layout: FileLayout, setting: str, is_last: bool)
     layout is that of the previous chunk. data ends with a line break, unless is_last. A last line without
     one is a chunk by itself. Raises InvalidInputError if the first record of data is in doubt for good.
     """
-    headers = find_later_headers(terminate_last_line(data), layout.delimiter, layout.header)
+    headers = find_later_headers(terminate_last_line(data), layout.delimiter, layout.header, layout.schema)
     if headers and headers[0].names and not headers[0].start:
-        return find_chunk_end(data, apply_header(layout, headers[0], setting), setting, is_last)
+        layout = apply_header(replace(layout, languages=()), headers[0], setting)
+        return find_chunk_end(data, layout, setting, is_last)
     limit = len(data) if is_last else max(0, len(data) - LOOKAHEAD_BYTES)
     layout, active_readings = _evaluate_dialects(data, layout, headers, limit)
     header = next((each for each in headers if not _is_in_cell(each, active_readings)), None)

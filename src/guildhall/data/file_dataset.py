@@ -14,7 +14,8 @@ from numpy.typing import NDArray
 from guildhall.accounting.quotas import DIGEST_SEPARATOR
 from guildhall.accounting.records import compute_sha256
 from guildhall.data.batch import Batch, Indexes
-from guildhall.data.examples import Document, ExampleParser, Sample, create_batch
+from guildhall.data.documents import Document, Sample
+from guildhall.data.examples import ExampleParser, create_batch
 from guildhall.data.formats import read_content
 from guildhall.data.index.blocks import (
     decode_copied_block,
@@ -25,7 +26,6 @@ from guildhall.data.index.blocks import (
 )
 from guildhall.data.index.catalog import Catalog, read_signature
 from guildhall.data.index.changes import DatasetChangedError, compute_checksum, has_other_partition
-from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import (
     BLOCKS_FILE,
@@ -68,15 +68,15 @@ class FileDataset:
             self.digest += DIGEST_SEPARATOR + set_digest[:SET_DIGEST_LENGTH]
 
     def read_batch(self, indexes: Indexes, excluded_tasks: Sequence[int] = ()) -> Batch:
-        """If the default task is in excluded_tasks, omit its rows with a blank label.
+        """If a task that takes rows without a task is in excluded_tasks, omit such rows with a blank label.
 
-        They are samples of the masked-token task, so omit_tasks cannot recognize them in a Batch.
+        They are samples of the task for unlabelled text, so omit_tasks cannot recognize them in a Batch.
         """
         spec = self._catalog.spec
         is_default_excluded = any(
             index in excluded_tasks
             for index, task in enumerate(spec.tasks)
-            if task.name == spec.default_task_name
+            if task.name == spec.default_task_name or spec.has_task_heads
         )
         samples = [self._read_sample(int(index), is_default_excluded) for index in indexes]
         # Commands read an index to verify earlier entries, which used the partitions of that time.
@@ -104,13 +104,12 @@ class FileDataset:
         ]
         if is_default_excluded and passage.lacks_default_label:
             return None
-        samples = load_tokenizer(self._catalog.spec).split_text(passage.text)
+        samples = self._get_parser().readers[passage.task_index].encode_passage(passage)
         if len(samples) < sample_counts[passage_index]:
             # Before revision 3, the hashing tokenizer depends on the Unicode version of Python.
             self._catalog.invalidate_generation(self.generation)
             raise DatasetChangedError("a text has fewer tokens than when it was indexed")
-        tokens = samples[index - previous_count - int(sample_ends[passage_index])]
-        return tokens, passage.task_index, passage.label_index
+        return samples[index - previous_count - int(sample_ends[passage_index])]
 
     def _find_segment(self, index: int) -> tuple[Segment, Segment | None]:
         """Return the segment of a sample, and the segment before that one."""
@@ -131,7 +130,7 @@ class FileDataset:
         blocks, sample_counts = self._read_table(segment)
         passages = [each for index in range(len(blocks)) for each in self._read_block(segment, blocks, index)]
         is_included = np.cumsum(sample_counts) <= self.sample_count - previous_count
-        hashes, counts = hash_passages(passages)[is_included], sample_counts[is_included]
+        hashes, counts = hash_passages(self._get_parser(), passages)[is_included], sample_counts[is_included]
         return extend_total_hash(total_hash, previous_count, hashes, counts), extend_set_hash(
             set_hash, hashes, counts
         )
@@ -148,7 +147,7 @@ class FileDataset:
         layout = segment.layout or state.layout
         if layout and not segment.is_copied:
             data = self._read_range(state.path, segment.start + start, end - start, checksum)
-            return parse_block(self._catalog.spec, self._get_parser(segment.reader_version), layout, data)
+            return parse_block(self._get_parser(segment.reader_version), layout, data)
         self._require_source(segment, state)
         if layout and self._is_text_erased:
             passage_ends = [0, *blocks["passage_end"].tolist()]
@@ -164,9 +163,7 @@ class FileDataset:
             content = read_content(
                 Path(os.fsdecode(state.path)), layout, segment.start, length, state.signature.size
             )
-            passages = parse_block(
-                self._catalog.spec, self._get_parser(segment.reader_version), layout, content
-            )
+            passages = parse_block(self._get_parser(segment.reader_version), layout, content)
             self._passages_by_segment = {segment.table_offset: passages}
         return self._passages_by_segment[segment.table_offset]
 

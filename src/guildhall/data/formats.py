@@ -7,7 +7,6 @@ import codecs
 import contextlib
 import gzip
 import itertools
-import json
 import os
 import re
 import urllib.parse
@@ -19,26 +18,29 @@ from typing import BinaryIO, NamedTuple, cast
 from msgspec.structs import replace
 
 from guildhall.config import DialectSetting
-from guildhall.data import delimited
+from guildhall.data import conll, delimited, prose, tmx
 from guildhall.data.file_prefix import open_prefix
 from guildhall.data.headers import DELIMITERS, find_header
+from guildhall.data.json_rows import ARRAY_START_PATTERN, parse_json_line, read_array
+from guildhall.data.pair_tables import find_pair_layout
 from guildhall.data.rows import (
+    BASIC_SCHEMA,
+    MAX_ROW_BYTES,
     NUL_RUN,
     NUL_RUN_PROBLEM,
+    Record,
     Row,
     Values,
     count_line_breaks,
     decode_line,
-    find_columns,
     normalize_column_name,
     replace_invalid_bytes,
 )
 from guildhall.data.table_rows import parse_table
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import READER_VERSION, FileFormat, FileLayout
+from guildhall.formats.indexes import READER_VERSION, FileFormat, FileLayout, RowSchema
 
 CHUNK_BYTES = 1 << 20
-MAX_ROW_BYTES = 64 << 20
 FORMATS: dict[str, FileFormat] = {
     ".jsonl": "json",
     ".ndjson": "json",
@@ -47,6 +49,9 @@ FORMATS: dict[str, FileFormat] = {
     ".tsv": "delimited",
     ".txt": "text",
     ".parquet": "parquet",
+    ".arrow": "arrow",
+    ".tmx": "tmx",
+    **dict.fromkeys((".conll", ".iob", ".iob2", ".bio"), "conll"),
 }
 CODECS = {
     ".gz": "gzip",
@@ -95,22 +100,24 @@ _BYTE_ORDER_MARKS = {
     "UTF-32": (codecs.BOM_UTF32_LE, codecs.BOM_UTF32_BE),
     "UTF-16": (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE),
 }
+_ARROW_FORMATS = ("parquet", "arrow")
 _MAX_HEADER_BYTES = 1 << 20
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
-# Pairs preserve duplicate keys. Unlike msgspec, this decoder accepts NaN, which Python's encoder writes.
-_JSON_DECODER = json.JSONDecoder(object_pairs_hook=tuple, parse_int=str, strict=False)
 
 
 class LineContinuedError(Exception):
     """A compressed file has grown within the line at which its last scan ended."""
 
 
+Content = bytes | list[Values | str]
+
+
 class Chunk(NamedTuple):
-    # An offset in the decompressed file, or for Parquet a row index. The next chunk's is len(content) higher.
+    # An offset in the decompressed file, or a row index. The next chunk's is len(content) higher.
     start: int
-    content: bytes | list[Values]
+    content: Content
     layout: FileLayout
-    # False for a last line without a line break, which a writer may yet continue.
+    # False for a last line without a line break, or a CoNLL sentence without a blank line. Either may grow.
     is_terminated: bool = True
 
     def count_lines(self) -> int:
@@ -121,14 +128,14 @@ def find_format(path: Path) -> FileFormat | None:
     if path.suffix.lower() not in CODECS:
         return FORMATS.get(path.suffix.lower())
     file_format = FORMATS.get(Path(path.stem).suffix.lower())
-    return None if file_format == "parquet" else file_format
+    return None if file_format in _ARROW_FORMATS else file_format
 
 
 def find_unreadable_codec(path: Path) -> str | None:
     """Return the compression or archive format that the name of path indicates, if it cannot be read."""
     suffix, inner_suffix = path.suffix.lower(), Path(path.stem).suffix.lower()
-    if suffix in CODECS and inner_suffix in (".tar", ".parquet"):
-        return "tar" if inner_suffix == ".tar" else f"Parquet within {CODECS[suffix]}"
+    if suffix in CODECS and inner_suffix in (".tar", ".parquet", ".arrow"):
+        return "tar" if inner_suffix == ".tar" else f"{inner_suffix[1:].title()} within {CODECS[suffix]}"
     return UNREADABLE_CODECS.get(suffix)
 
 
@@ -141,7 +148,7 @@ def select_dialect(path: Path, setting: DialectSetting) -> str:
     return next((name for pattern, name in setting.items() if path.absolute().match(pattern)), "auto")
 
 
-def read_layout(path: Path, dialect: str = "auto") -> FileLayout:
+def read_layout(path: Path, dialect: str = "auto", schema: RowSchema = BASIC_SCHEMA) -> FileLayout:
     """Return the layout at the start of path. dialect is a result of select_dialect."""
     if codec := find_unreadable_codec(path):
         raise InvalidInputError(f"has the format {codec}, which cannot be read; extract it first")
@@ -151,21 +158,55 @@ def read_layout(path: Path, dialect: str = "auto") -> FileLayout:
             f"expected a file whose extension is one of {', '.join(FORMATS)}; "
             f"one of {', '.join(CODECS)} may follow that of a text file"
         )
-    layout = FileLayout(file_format, CODECS.get(path.suffix.lower()), parse_partition_values(path))
-    if file_format == "parquet":
+    layout = FileLayout(
+        file_format, CODECS.get(path.suffix.lower()), parse_partition_values(path), schema=schema
+    )
+    if file_format in _ARROW_FORMATS:
         from guildhall.data.arrow import read_class_names
 
         with _convert_read_errors(layout), path.open("rb") as file:
-            return replace(layout, class_names=read_class_names(file))
+            return replace(layout, class_names=read_class_names(file, layout))
     with _convert_read_errors(layout), path.open("rb") as file, _open_stream(file, layout) as stream:
         data = stream.read(_MAX_HEADER_BYTES)
+    if match := _MAGIC_NUMBER_PATTERN.match(data):
+        raise InvalidInputError(
+            f"contains {match.lastgroup} data, which its extension does not indicate; extract it first"
+        )
+    if file_format == "tmx":
+        return replace(layout, encoding=tmx.find_encoding(data))
     _require_utf8(data)
-    if file_format != "delimited":
-        return layout
-    if not data.strip():
+    suffix = (Path(path.stem) if layout.codec else path).suffix.lower()
+    if file_format == "json":
+        is_array = suffix == ".json" and ARRAY_START_PATTERN.match(data)
+        return replace(layout, format="json-array") if is_array else layout
+    if file_format == "delimited" and data.strip():
+        return _find_table_layout(data, layout, ".tsv" in path.name.lower(), dialect)
+    if file_format == "conll" and data.strip():
+        if conll_layout := conll.find_conll_layout(data, layout):
+            return conll_layout
+        raise InvalidInputError("has no column of tags such as O and B-PER beside a column of tokens")
+    if file_format != "text":
         # Spark writes an empty partition without a header.
         return replace(layout, format="text")
-    header = find_header(data, "\t,;|" if ".tsv" in path.name.lower() else DELIMITERS)
+    if "conll" in schema.formats and (conll_layout := conll.find_conll_layout(data, layout)):
+        return conll_layout
+    return replace(layout, format="prose") if "prose" in schema.formats else layout
+
+
+def _find_table_layout(data: bytes, layout: FileLayout, is_tsv: bool, dialect: str) -> FileLayout:
+    formats = layout.schema.formats
+    pair_layout = (
+        find_pair_layout(data, layout, "\t" if is_tsv else ",", dialect) if "pair-table" in formats else None
+    )
+    if pair_layout and pair_layout.languages:
+        return pair_layout
+    try:
+        header = find_header(data, "\t,;|" if is_tsv else DELIMITERS, layout.schema)
+    except InvalidInputError:
+        conll_layout = conll.find_conll_layout(data, layout) if "conll" in formats else None
+        if other_layout := conll_layout or pair_layout:
+            return other_layout
+        raise
     layout = replace(layout, start=header.end, header_line_count=count_line_breaks(data[: header.end]))
     return delimited.apply_header(layout, header, dialect)
 
@@ -182,14 +223,12 @@ def read_chunks(
 
     Bytes of path beyond file_size are not read. With is_resumed, raises LineContinuedError.
     """
-    if layout.format == "text" and find_format(path) == "delimited":
+    if layout.format == "text" and find_format(path) != "text":
         # The file was empty when layout was read. As text, its later lines would include every column.
         return
     with _convert_read_errors(layout), open_prefix(path, file_size) as file:
-        if layout.format == "parquet":
-            from guildhall.data.arrow import read_parquet_rows
-
-            for rows in read_parquet_rows(file, start, CHUNK_BYTES):
+        if layout.is_addressed_by_row:
+            for rows in _read_rows(file, layout, start):
                 yield Chunk(start, rows, layout)
                 start += len(rows)
             return
@@ -202,15 +241,13 @@ def read_chunks(
                 yield chunk
 
 
-def read_content(
-    path: Path, layout: FileLayout, start: int, length: int, file_size: int
-) -> bytes | list[Values]:
+def read_content(path: Path, layout: FileLayout, start: int, length: int, file_size: int) -> Content:
     """Return the content of an earlier chunk. file_size limits a file that is not seekable."""
-    if layout.format == "parquet":
+    if layout.is_addressed_by_row:
         rows = (
             row for chunk in read_chunks(path, layout, start, file_size=file_size) for row in chunk.content
         )
-        return cast(list[Values], list(itertools.islice(rows, length)))
+        return cast(Content, list(itertools.islice(rows, length)))
     with (
         _convert_read_errors(layout),
         open_prefix(path, None if layout.is_seekable else file_size) as file,
@@ -220,16 +257,18 @@ def read_content(
         return stream.read(length)
 
 
-def parse_rows(
-    content: bytes | list[Values], layout: FileLayout, reader_version: int = READER_VERSION
-) -> Iterator[Row]:
+def parse_rows(content: Content, layout: FileLayout, reader_version: int = READER_VERSION) -> Iterator[Row]:
     """Yield the nonempty rows of a chunk, or of any of its ranges between two end offsets."""
     if not isinstance(content, bytes):
         for index, values in enumerate(content):
-            if any(value is not None for value in values.values()):
+            if isinstance(values, str) or any(value is not None for value in values.values()):
                 yield index + 1, index, values
     elif layout.format == "delimited":
         yield from parse_table(content, layout)
+    elif layout.format == "conll":
+        yield from conll.parse_sentences(content, layout)
+    elif layout.format == "prose":
+        yield from prose.parse_texts(content)
     else:
         end = 0
         for index, line in enumerate(content.splitlines(keepends=True)):
@@ -240,30 +279,44 @@ def parse_rows(
                 yield (
                     end,
                     index,
-                    _parse_json_line(text, reader_version) if layout.format == "json" else {"text": text},
+                    parse_json_line(text, layout.schema, reader_version)
+                    if layout.format == "json"
+                    else {"text": text},
                 )
+
+
+def _read_rows(file: BinaryIO, layout: FileLayout, start: int) -> Iterator[list[Values | str]]:
+    """Yield the rows from the index start on, in lists of about CHUNK_BYTES."""
+    if layout.format in _ARROW_FORMATS:
+        from guildhall.data.arrow import read_rows
+
+        yield from read_rows(file, layout, start, CHUNK_BYTES)
+        return
+    with _open_stream(file, layout) as stream:
+        is_tmx = layout.format == "tmx"
+        records = tmx.read_units(stream, layout.encoding) if is_tmx else read_array(stream, layout.schema)
+        yield from filter(None, _group_records(itertools.islice(records, start, None)))
+
+
+def _group_records(records: Iterator[Record]) -> Iterator[list[Values | str]]:
+    rows: list[Values | str] = []
+    byte_count = 0
+    try:
+        for values, size in records:
+            rows.append(values)
+            if (byte_count := byte_count + size) >= CHUNK_BYTES:
+                yield rows
+                rows, byte_count = [], 0
+    except InvalidInputError:
+        # The rows before a problem of the file are whole.
+        yield rows
+        raise
+    yield rows
 
 
 def _find_last_line_end(data: bytes) -> int:
     # A carriage return at the very end may be the first half of a line break.
     return (data.rfind(b"\n") + 1) or (data.rfind(b"\r", 0, -1) + 1)
-
-
-def _parse_json_line(line: str, reader_version: int) -> Values | str:
-    if line.startswith("["):
-        return "expected one JSON object per line, not an array"
-    try:
-        pairs, end = _JSON_DECODER.raw_decode(line)
-        if not isinstance(pairs, tuple) or end < len(line):
-            return "expected one JSON object per line, and nothing else"
-        columns = find_columns(tuple([key for key, _ in pairs]), reader_version)
-        return {name: pairs[index][1] for name, index in columns}
-    except json.JSONDecodeError as error:
-        return f"expected one JSON object per line: {error.msg} (column {error.colno})"
-    except RecursionError:
-        return "expected one JSON object per line: the nesting is too deep"
-    except InvalidInputError as error:
-        return str(error)
 
 
 def _skip_bytes(stream: BinaryIO, layout: FileLayout, byte_count: int) -> bytes:
@@ -290,14 +343,23 @@ def _split_stream(stream: BinaryIO, layout: FileLayout, start: int, dialect: str
         if layout.format == "delimited" and (end or is_last):
             lines = data if is_last else data[:end]
             end, chunk_layout = delimited.find_chunk_end(lines, layout, dialect, is_last)
+        elif layout.format == "conll":
+            end = conll.find_last_sentence_end(data if is_last else data[:end])
+        elif layout.format == "prose":
+            end = prose.find_last_text_end(data[:end])
         if end or is_last:
             content, layout = data[: end or None], chunk_layout
-            yield Chunk(start, content, layout, content.endswith(b"\n") or len(content) < len(data))
+            is_terminated = content.endswith(b"\n") or len(content) < len(data)
+            if layout.format == "conll":
+                is_terminated = bool(end) or content.isspace()
+            yield Chunk(start, content, layout, is_terminated)
             start, data, target_size = start + len(content), data[len(content) :], CHUNK_BYTES
         elif len(data) < max_size:
             # The size doubles within a long row, so that the searches take linear time.
             target_size = min(2 * len(data), max_size)
-        elif _find_last_line_end(data):
+        elif layout.format == "conll":
+            raise InvalidInputError(f"has no blank line within {MAX_ROW_BYTES} bytes of byte offset {start}")
+        elif layout.format == "delimited" and _find_last_line_end(data):
             raise InvalidInputError(
                 f"the record at byte offset {start} exceeds {MAX_ROW_BYTES} bytes; close its double quote, "
                 f"or if that is text, {delimited.DIALECT_ADVICE}"
@@ -334,10 +396,6 @@ def _convert_read_errors(layout: FileLayout) -> Iterator[None]:
 
 
 def _require_utf8(data: bytes) -> None:
-    if match := _MAGIC_NUMBER_PATTERN.match(data):
-        raise InvalidInputError(
-            f"contains {match.lastgroup} data, which its extension does not indicate; extract it first"
-        )
     advice = "save the file with the UTF-8 encoding"
     for encoding, marks in _BYTE_ORDER_MARKS.items():
         if data.startswith(marks):

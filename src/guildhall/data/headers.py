@@ -10,11 +10,14 @@ from typing import NamedTuple
 
 from guildhall.data.rows import (
     COLUMN_NAMES,
+    describe_text_names,
     find_columns,
+    find_text_names,
     normalize_column_name,
     replace_invalid_bytes,
 )
 from guildhall.errors import InvalidInputError
+from guildhall.formats.indexes import RowSchema
 
 # Titles and notes may precede the header.
 MAX_HEADER_LINE_NUMBER = 20
@@ -36,38 +39,43 @@ class Header(NamedTuple):
     is_quoted: bool
 
 
-def find_header(data: bytes, delimiters: str) -> Header:
+def find_header(data: bytes, delimiters: str, schema: RowSchema) -> Header:
     """Return the header in data, the start of a file."""
     csv.field_size_limit(sys.maxsize)
     lines = data.splitlines(keepends=True)
-    candidates = []
+    candidates, label_names = [], {"label", *schema.column_names}
     for index in range(min(len(lines), MAX_HEADER_LINE_NUMBER)):
         for delimiter in delimiters:
             names, line_count = _parse_names(lines[index : index + MAX_HEADER_LINE_NUMBER], delimiter)
-            if "text" in (name_set := set(map(normalize_column_name, names)) - {""}):
+            if find_text_names(name_set := set(map(normalize_column_name, names)) - {""}, schema):
                 candidates.append((name_set, index, line_count, delimiter, names))
-        if candidates and "label" in candidates[-1][0]:
+        if candidates and label_names & candidates[-1][0]:
             break
     if not candidates:
         raise InvalidInputError(
             f"none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the column 'text'"
+            + describe_text_names(schema)
         )
     # A line without "label" before one with it is a title, unless it has other names of that header.
-    labelled = next((each for each in candidates if "label" in each[0]), candidates[0])
+    labelled = next((each for each in candidates if label_names & each[0]), candidates[0])
     first = candidates[0]
-    _, index, line_count, delimiter, names = first if {"text"} < first[0] < labelled[0] else labelled
+    _, index, line_count, delimiter, names = (
+        first if len(first[0]) > 1 and first[0] < labelled[0] else labelled
+    )
     try:
-        find_columns(names)
+        text_name = names[dict(find_columns(names, schema))["text"]]
     except InvalidInputError as error:
         raise InvalidInputError(f"line {index + 1}: {error}") from None
     start, end = (sum(map(len, lines[:count])) for count in (index, index + line_count))
-    return Header(start, end, delimiter, names, _is_quoted(data[start:end]))
+    return Header(start, end, delimiter, names, _is_quoted(data[start:end], text_name))
 
 
-def find_later_headers(data: bytes, delimiter: str, header: Sequence[str]) -> list[Header]:
+def find_later_headers(data: bytes, delimiter: str, header: Sequence[str], schema: RowSchema) -> list[Header]:
     """Return the lines of data that look like a header other than header, even within a quoted cell."""
     current_names = normalize_names(header)
     known_names = {*current_names, *COLUMN_NAMES} - {""}
+    columns = find_columns(tuple(header), schema)
+    text_name = header[dict(columns)["text"]]
     headers: list[Header] = []
     # By name and index, the lines that have this one sign of a header. None stands for a row.
     weak_headers: dict[tuple[str, int], dict[bytes, Header | None]] = collections.defaultdict(dict)
@@ -80,10 +88,10 @@ def find_later_headers(data: bytes, delimiter: str, header: Sequence[str]) -> li
         known_count = len(known_names.intersection(names))
         has_only_names = all(name in known_names or _NAME_PATTERN.fullmatch(name) for name in names)
         own_names = {name for name, current in zip(names, current_names, strict=False) if name == current}
-        candidate = Header(start, start + len(line), separator, (), _is_quoted(line))
+        candidate = Header(start, start + len(line), separator, (), _is_quoted(line, text_name))
         if has_only_names and 2 * known_count >= max(4, min(len(names), len(current_names))):
             with contextlib.suppress(InvalidInputError):
-                find_columns(cells)
+                find_columns(cells, schema)
                 candidate = candidate._replace(names=cells)
             headers.append(candidate)
         elif (
@@ -102,7 +110,7 @@ def find_later_headers(data: bytes, delimiter: str, header: Sequence[str]) -> li
         elif name := min(own_names & {"label", "task"}, default=None):
             weak_headers[name, names.index(name)].setdefault(line, candidate if has_only_names else None)
     # One shared name does not prove a header, and a column can have that value in many different rows.
-    for name, index in find_columns(tuple(header)):
+    for name, index in columns:
         if name in COLUMN_NAMES:
             weak_headers.pop(("text", index), None)
     headers += [each for lines in weak_headers.values() if len(lines) == 1 for each in lines.values() if each]
@@ -179,5 +187,5 @@ def _parse_names(lines: list[bytes], delimiter: str, is_strict: bool = True) -> 
         return (), 1
 
 
-def _is_quoted(header: bytes) -> bool:
-    return b'"text"' in header.lower()
+def _is_quoted(header: bytes, text_name: str) -> bool:
+    return any(f'"{name}"'.encode() in header.lower() for name in ("text", normalize_column_name(text_name)))

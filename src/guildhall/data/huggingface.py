@@ -39,6 +39,7 @@ class HuggingFaceTokenizer:
         except Exception as error:
             raise InvalidInputError(f"tokenizer={name!r} cannot encode text: {error}") from error
         self.special_token_counts = len(prefix), len(suffix)
+        self._prefix, self._suffix = prefix, suffix
 
     def get_mask_token(self) -> int:
         for name in MASK_TOKEN_NAMES:
@@ -59,6 +60,18 @@ class HuggingFaceTokenizer:
 
     def count_samples(self, text: str) -> int:
         return count_parts(len(self._tokenizer.encode(text, add_special_tokens=False)), self._max_text_length)
+
+    def encode_pair(self, first: str, second: str) -> list[int]:
+        return list(self._tokenizer.encode(first, second).ids)
+
+    def locate_tokens(self, text: str) -> list[tuple[int, int, int]]:
+        encoding = self._tokenizer.encode(text, add_special_tokens=False)
+        return [
+            (token, start, end) for token, (start, end) in zip(encoding.ids, encoding.offsets, strict=True)
+        ]
+
+    def add_special_tokens(self, tokens: list[int]) -> list[int]:
+        return self._prefix + tokens + self._suffix
 
     def _tokenize_text(self, text: str) -> tuple[list[int], list[int], list[int]]:
         """Return the special tokens before the text, the text's own tokens, and the special ones after it."""

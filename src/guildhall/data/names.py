@@ -55,6 +55,10 @@ class NameIndex:
             f"{self._description} is {problem}; expected one of {names}{ellipsis}{advice}"
         )
 
+    def has_name(self, name: str) -> bool:
+        """Return whether name matches by its spelling, and not only as a number."""
+        return len(name) <= self._max_length and _normalize_name(name) in self._normalized_indexes
+
     def require_unambiguous_number(self, number: float | Decimal) -> None:
         """A value of a numeric type has no spelling that could distinguish "1.1" from "1.10"."""
         if len(indexes := self._number_indexes.get(float(number), [])) > 1:
@@ -66,8 +70,13 @@ class NameIndex:
     def _list_matches(self, name: str) -> list[int]:
         if name in self._normalized_indexes:
             return self._normalized_indexes[name]
-        numbers = {_parse_number(name, *separators) for separators in _NUMBER_PATTERNS}
-        return [index for number in numbers for index in self._number_indexes.get(number, [])]
+        return [index for number in list_numbers(name) for index in self._number_indexes.get(number, [])]
+
+
+def list_numbers(text: str) -> set[Decimal | float]:
+    """Return the numbers that text can mean with a decimal point or a decimal comma."""
+    numbers = (_parse_number(text.strip().lower(), *separators) for separators in _NUMBER_PATTERNS)
+    return {number for number in numbers if number is not None}
 
 
 def _normalize_name(name: str) -> str:

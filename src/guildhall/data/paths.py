@@ -29,6 +29,9 @@ _TRASH_NAMES = frozenset(
 )
 # In data_directory, an empty file for each path that has existed although its name could be a pattern.
 _LITERAL_PATHS_DIRECTORY = "literal-paths"
+# Hugging Face datasets saves its rows under such names. Its other Arrow files are caches of earlier rows.
+_SAVED_ARROW_PATTERN = re.compile(r"data-\d+-of-\d+\.arrow")
+_SAVED_METADATA_NAMES = frozenset(("dataset_info.json", "state.json"))
 _WILDCARD = re.compile(r"[*?]")
 _WILDCARD_OR_RANGE = re.compile(r"[*?]|\[!?(?:\w-\w)+\]")
 
@@ -61,7 +64,11 @@ def list_data_files(paths: Sequence[Path], data_directory: Path | None = None) -
         matches = [str(path)] if os.path.exists(path) else _expand_pattern(path)
         for match in map(Path, matches):
             expanded_names = set(match.parts) - set(path.parts)
-            if not any(map(_is_ignored_name, expanded_names)):
+            if any(map(_is_ignored_name, expanded_names)):
+                continue
+            if path.suffix == ".arrow" and os.path.isfile(match):
+                listing.files.append(match.absolute())
+            else:
                 _add_path(listing, match.absolute(), ancestors=())
         if len(listing.files) == file_count:
             cause = f"has no {', '.join(FORMATS)} file" if matches else "does not exist and matches no file"
@@ -127,8 +134,10 @@ def _is_ignored_name(name: str) -> bool:
 
 def _is_data_file(path: Path) -> bool:
     """One with an unreadable compression counts, so that it is refused by name, unless it was extracted."""
-    if find_format(path):
-        return True
+    if path.name in _SAVED_METADATA_NAMES and any(glob.iglob("data-*.arrow", root_dir=path.parent)):
+        return False
+    if file_format := find_format(path):
+        return file_format != "arrow" or bool(_SAVED_ARROW_PATTERN.fullmatch(path.name))
     extracted_path = path.with_suffix("")
     return bool(find_unreadable_codec(path) and find_format(extracted_path)) and not extracted_path.exists()
 

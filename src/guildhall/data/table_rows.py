@@ -46,8 +46,10 @@ def parse_table(data: bytes, layout: FileLayout) -> Iterator[Row]:
 
 
 def _parse_records(data: bytes, dialect: Dialect, layout: FileLayout) -> list[_ParsedRecord]:
-    columns, header = find_columns(layout.header), normalize_names(layout.header)
-    text_index = header.index("text")
+    columns, header = find_columns(layout.header, layout.schema), normalize_names(layout.header)
+    text_index = dict(columns)["text"]
+    # Only a model with a task for pairs uses the second text.
+    pair_index = dict(columns).get("text_pair", text_index) if layout.schema.text_names else text_index
     byte_count, data = len(data) + data.endswith(b"\r"), terminate_last_line(data)
     records = list(match_records(data, create_grammar(dialect, layout.delimiter, layout.header)))
     starts = [0, *(end for end, _ in records)]
@@ -64,7 +66,7 @@ def _parse_records(data: bytes, dialect: Dialect, layout: FileLayout) -> list[_P
         values: Values | str | None = None
         line_count = 1 if has_one_line_each else count_line_breaks(data[start:end])
         cells = next(rows) if kind in parsed_kinds else []
-        if len(cells) > len(layout.header) and text_index < len(header) - 1:
+        if len(cells) > len(layout.header) and min(text_index, pair_index) < len(header) - 1:
             # If the last cell is blank, an unquoted delimiter shifts the others and looks like a final one.
             kind = "long"
         if cells and not any(map(str.strip, cells)):
@@ -75,22 +77,36 @@ def _parse_records(data: bytes, dialect: Dialect, layout: FileLayout) -> list[_P
             values = _describe_record(kind, line_count, len(header))
         elif kind != "empty":
             text = cells[text_index]
-            if "\r" in text:
-                cells[text_index] = text.replace("\r\n", "\n").replace("\r", "\n")
-            is_header = len(text) < 16 and "text" in text.lower() and normalize_names(cells) == header
-            values = None if is_header else {name: cells[index] for name, index in columns}
+            if not (
+                len(text) < 16 and header[text_index] in text.lower() and normalize_names(cells) == header
+            ):
+                values = {name: cells[index] for name, index in columns}
+                if "\r" in text or "\r" in cells[pair_index]:
+                    _normalize_line_breaks(values, layout)
+                if layout.languages:
+                    values["translation"] = tuple(zip(layout.languages, (text, cells[1]), strict=True))
         results.append((start, end, line_index, values))
         line_index += line_count
-    if text_index in (0, len(header) - 1) and any(kind == "single" for _, kind in records):
-        _withhold_fragments(results, records, range(len(records))[:: -1 if text_index else 1])
+    for index in sorted({text_index, pair_index} & {0, len(header) - 1}):
+        if any(kind == "single" for _, kind in records):
+            _withhold_fragments(results, records, range(len(records))[:: -1 if index else 1])
     return results
+
+
+def _normalize_line_breaks(values: Values, layout: FileLayout) -> None:
+    if "spans" in layout.schema.column_names:
+        # The offsets of spans may count both characters of a line break.
+        values["original_text"] = values["text"]
+    for name in values.keys() & ("text", "text_pair"):
+        values[name] = str(values[name]).replace("\r\n", "\n").replace("\r", "\n")
 
 
 def _has_label_after_text(cells: list[str], columns: Sequence[tuple[str, int]]) -> bool:
     """With too few or too many cells, only a label, which must be valid, shows that a row is whole."""
     indexes = dict(columns)
     label_index = indexes.get("label", -1)
-    return columns[-1][1] < len(cells) and label_index > indexes["text"] and bool(cells[label_index].strip())
+    text_index = max(indexes["text"], indexes.get("text_pair", 0))
+    return columns[-1][1] < len(cells) and label_index > text_index and bool(cells[label_index].strip())
 
 
 def _withhold_fragments(results: list[_ParsedRecord], records: list[Record], indexes: range) -> None:

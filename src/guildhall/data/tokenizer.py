@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.normalization import normalize_text
+from guildhall.data.rows import UNSPACED_LETTERS
 from guildhall.data.token_parts import count_parts, split_tokens
 from guildhall.errors import InvalidInputError
 
@@ -35,6 +36,15 @@ class Tokenizer(Protocol):
 
     def count_samples(self, text: str) -> int:
         """Return len(split_text(text))."""
+
+    def encode_pair(self, first: str, second: str) -> list[int]:
+        """Return all tokens of both texts as one sequence, which may exceed sequence_length."""
+
+    def locate_tokens(self, text: str) -> list[tuple[int, int, int]]:
+        """Return each token of text with its start and end in code points. No special token is added."""
+
+    def add_special_tokens(self, tokens: list[int]) -> list[int]:
+        """Return the sample whose text has tokens."""
 
 
 class HashingTokenizer:
@@ -73,6 +83,24 @@ class HashingTokenizer:
         word_count = data.translate(self._ASCII_WORD_MASK).count(b" w")
         punctuation_count = len(data.translate(None, self._ASCII_WORD_AND_SPACE_BYTES))
         return count_parts(word_count + punctuation_count, self._sequence_length)
+
+    def encode_pair(self, first: str, second: str) -> list[int]:
+        # No word has the token 0.
+        return [*self._hash_words(self._find_words(first)), 0, *self._hash_words(self._find_words(second))]
+
+    def locate_tokens(self, text: str) -> list[tuple[int, int, int]]:
+        """Normalization moves offsets, so it follows the division into words here."""
+        pattern = self._WORD_PATTERN if text.isascii() else _compile_word_pattern()
+        return [
+            (token, *match.span())
+            for match in pattern.finditer(text)
+            for token in self._hash_words(
+                [match[0].lower()] if text.isascii() else self._find_words(match[0])
+            )
+        ]
+
+    def add_special_tokens(self, tokens: list[int]) -> list[int]:
+        return tokens
 
     def _find_words(self, text: str) -> list[str]:
         return self._WORD_PATTERN.findall(normalize_text(text).casefold())
@@ -147,9 +175,8 @@ def _compile_word_pattern() -> re.Pattern[str]:
     skin_tones = r"\U0001f3fb-\U0001f3ff"
     # The lookahead avoids the linear search that re makes in a class of supplementary characters.
     mark = rf"(?:[{basic_marks}]|(?=[^\0-\uffff])[{supplementary_marks}{skin_tones}])"
-    # Thai, Lao, Burmese, Khmer, Japanese and Chinese have no spaces between words. Each of their characters
-    # is one token with its marks, because a whole sentence would otherwise be one.
-    letter = r"[^\W\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3400-\u9fff\U00020000-\U0003ffff]"
+    # Each letter of a script without spaces is one token, because a whole sentence would otherwise be one.
+    letter = rf"[^\W{UNSPACED_LETTERS}]"
     return re.compile(rf"{letter}+(?:{mark}{letter}*)*|\S{mark}*")
 
 

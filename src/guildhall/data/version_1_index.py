@@ -22,7 +22,8 @@ import numpy as np
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.records import compute_sha256
 from guildhall.data.batch import Batch, Indexes
-from guildhall.data.examples import Document, Example, ExampleParser, create_batch, stream_documents
+from guildhall.data.documents import Document, Example, Sample
+from guildhall.data.examples import ExampleParser, create_batch, stream_documents
 from guildhall.data.formats import CHUNK_BYTES, read_layout
 from guildhall.data.index.catalog import read_signature
 from guildhall.data.index.changes import DatasetChangedError
@@ -148,7 +149,8 @@ def _read_documents(path: Path, spec: ModelSpec) -> Iterator[Document]:
         for cells in csv.reader(lines, delimiter=layout.delimiter, skipinitialspace=True, strict=True):
             if tuple(cells) != layout.header and any(map(str.strip, cells)):
                 values = {name: cells[index] for name, index in columns if index < len(cells)}
-                yield parser.resolve_example(Example(*(values.get(name, "") for name in COLUMN_NAMES)))
+                text, task, label = (values.get(name, "") for name in COLUMN_NAMES)
+                yield parser.resolve_example(Example(text, task, label))
 
 
 def _count_records(directory: Path, path: Path, spec: ModelSpec) -> int:
@@ -166,7 +168,7 @@ def _get_index_directory(directory: Path, path: Path) -> Path:
 
 def _encode_record(spec: ModelSpec, document: Document) -> bytes:
     tokens = load_tokenizer(spec).encode_text(document.text)
-    batch = create_batch(spec, [(tokens, document.task_index, document.label_index)])
+    batch = create_batch(spec, [Sample(tokens, document.task_index, document.label_index)])
     record = np.zeros(1, _create_record_dtype(spec))
     for name in _BATCH_COLUMNS:
         record[name] = getattr(batch, name)

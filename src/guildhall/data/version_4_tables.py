@@ -39,7 +39,7 @@ class Version4TableParser:
         self._delimiter = delimiter
         self._header = list(header)
         self._is_example = is_example
-        self._columns = find_columns(header, reader_version)
+        self._columns = find_columns(header, reader_version=reader_version)
         self._column_count = max(index for index, name in enumerate(header) if name.strip()) + 1
 
     def parse_rows(self, data: bytes) -> Iterator[Row]:

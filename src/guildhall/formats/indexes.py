@@ -32,7 +32,17 @@ BLOCK_DTYPE = np.dtype([("byte_end", "<u4"), ("passage_end", "<u4"), ("checksum"
 _MARKER_PREFIX = "format-version-"
 _LENGTH_BYTES = 4
 
-FileFormat = Literal["json", "delimited", "text", "parquet"]
+FileFormat = Literal["json", "delimited", "text", "parquet", "arrow", "json-array", "tmx", "conll", "prose"]
+
+
+class RowSchema(msgspec.Struct, frozen=True, array_like=True, cache_hash=True):
+    """What the tasks of a model read in addition to the columns and formats of classification."""
+
+    column_names: tuple[str, ...] = ()
+    # Each is one name that replaces "text", or two that replace "text" and "text_pair".
+    text_names: tuple[tuple[str, ...], ...] = ()
+    # What a .txt or .tsv file may turn out to be.
+    formats: tuple[Literal["conll", "pair-table", "prose"], ...] = ()
 
 
 class FileLayout(msgspec.Struct, frozen=True, array_like=True):
@@ -51,10 +61,20 @@ class FileLayout(msgspec.Struct, frozen=True, array_like=True):
     dialect_penalties: tuple[tuple[str, int], ...] = ()
     # By column, the names that a Parquet file's metadata gives to its indexes.
     class_names: dict[str, tuple[str, ...]] = {}
+    schema: RowSchema = RowSchema()
+    # Of the two columns of a table whose header names languages.
+    languages: tuple[str, ...] = ()
+    # Of a TMX file.
+    encoding: str = ""
+
+    @property
+    def is_addressed_by_row(self) -> bool:
+        """Whether a position in the file is a row index instead of a byte offset."""
+        return self.format in ("parquet", "arrow", "json-array", "tmx")
 
     @property
     def is_seekable(self) -> bool:
-        return self.codec is None and self.format != "parquet"
+        return self.codec is None and not self.is_addressed_by_row
 
 
 class Signature(NamedTuple):
@@ -71,8 +91,12 @@ class RowCounts(msgspec.Struct, frozen=True, array_like=True):
     unlabelled: int = 0
     # Valid rows that give more than one sample.
     split: int = 0
-    # Rows that their annotator rejected or ignored.
+    # Rows that their annotator rejected, ignored or has not seen, and translations into other languages.
     rejected: int = 0
+    # Valid rows that give no sample, because their pair exceeds sequence_length.
+    too_long: int = 0
+    # Passages with an entity that has no target, because it begins or ends within a word.
+    unaligned: int = 0
 
     def __add__(self, other: "RowCounts") -> "RowCounts":
         return RowCounts(*(getattr(self, name) + getattr(other, name) for name in self.__struct_fields__))

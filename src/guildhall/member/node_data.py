@@ -84,7 +84,7 @@ def stream_left_out_rows(config: AgentConfig) -> Iterator[str]:
     for path in listing.files:
         yield from (
             str(each)
-            for each in stream_documents(path, config.model, source.dialect)
+            for each in stream_documents(path, config.model, source.dialect, reports_lost_targets=True)
             if not isinstance(each, Document)
         )
 

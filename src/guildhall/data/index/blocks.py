@@ -10,19 +10,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.data.annotations import RejectedRowError
-from guildhall.data.examples import (
-    MIN_PASSAGE_LIMIT,
-    Document,
-    ExampleParser,
-    UnlabelledExampleError,
-    split_passages,
-)
-from guildhall.data.formats import Chunk
+from guildhall.data.documents import Document, LongExampleError, RejectedRowError, UnlabelledExampleError
+from guildhall.data.examples import ExampleParser
+from guildhall.data.formats import Chunk, Content
 from guildhall.data.hashing import UINT64_MASK, hash_counter
 from guildhall.data.index.hash_set import Hashes
-from guildhall.data.rows import Values
-from guildhall.data.tokenizer import load_tokenizer
+from guildhall.data.rows import COLUMN_NAMES, Values
 from guildhall.formats.indexes import BLOCK_DTYPE, FileLayout, RowCounts
 
 # Reading a sample parses its block, and each block takes BLOCK_DTYPE.itemsize bytes of the index.
@@ -56,19 +49,27 @@ class IndexedChunk:
 
 
 def index_chunk(spec: ModelSpec, chunk: Chunk) -> IndexedChunk:
-    count_samples, layout = load_tokenizer(spec).count_samples, chunk.layout
+    parser, layout = ExampleParser(spec), chunk.layout
     passages: list[Document] = []
     sample_counts: list[int] = []
     # The number of passages before each offset at which a block may end.
     passage_ends: dict[int, int] = {}
     invalid_rows: list[tuple[int, str]] = []
-    valid_count = unlabelled_count = split_count = rejected_count = 0
-    for end, line_index, result in ExampleParser(spec).parse_chunk(chunk.content, layout):
+    valid_count = unlabelled_count = split_count = rejected_count = long_count = unaligned_count = 0
+    for end, line_index, result in parser.parse_chunk(chunk.content, layout):
         if isinstance(result, Document):
-            parts = _split_document(result, spec)
+            reader = parser.readers[result.task_index]
+            parts = reader.split_document(result)
             passages += parts
-            sample_counts += [count_samples(part.text) for part in parts]
             valid_count += 1
+            for part in parts:
+                try:
+                    sample_count, has_lost_target = reader.inspect_passage(part)
+                    unaligned_count += has_lost_target
+                except LongExampleError:
+                    # Like a duplicate, it remains a passage, so that parsing a block needs no tokenizer.
+                    sample_count, long_count = 0, long_count + 1
+                sample_counts.append(sample_count)
             split_count += len(parts) > 1 or sample_counts[-1] > 1
         elif isinstance(result, UnlabelledExampleError):
             unlabelled_count += 1
@@ -88,41 +89,48 @@ def index_chunk(spec: ModelSpec, chunk: Chunk) -> IndexedChunk:
         checksum=zlib.crc32(data),
         source_hash=_hash_source(chunk),
         line_count=chunk.count_lines(),
-        row_counts=RowCounts(valid_count, len(invalid_rows), unlabelled_count, split_count, rejected_count),
+        row_counts=RowCounts(
+            valid_count,
+            len(invalid_rows),
+            unlabelled_count,
+            split_count,
+            rejected_count,
+            long_count,
+            unaligned_count,
+        ),
         invalid_rows=invalid_rows[:MAX_STORED_INVALID_ROWS],
         blocks=_describe_blocks(blocks),
         copied_data=b"".join(block for block, _ in blocks) if is_copied else b"",
-        hashes=hash_passages(passages),
+        hashes=hash_passages(parser, passages),
         sample_counts=np.array(sample_counts, np.uint32),
     )
 
 
-def parse_block(
-    spec: ModelSpec, parser: ExampleParser, layout: FileLayout, data: bytes | list[Values]
-) -> list[Document]:
+def parse_block(parser: ExampleParser, layout: FileLayout, data: Content) -> list[Document]:
     """Return the passages of a block of a data file."""
-    results = (result for _, _, result in parser.parse_chunk(data, layout))
-    return [part for each in results if isinstance(each, Document) for part in _split_document(each, spec)]
+    documents = (result for _, _, result in parser.parse_chunk(data, layout) if isinstance(result, Document))
+    return [part for each in documents for part in parser.readers[each.task_index].split_document(each)]
 
 
 def decode_copied_block(data: bytes) -> list[Document]:
     return _PASSAGE_DECODER.decode(zlib.decompress(data))
 
 
-def hash_passages(passages: Sequence[Document]) -> Hashes:
-    """Passages with one task and label whose texts differ only in letter case or spacing are equal."""
-    keys = (
-        b"%d %d %b" % (each.task_index, each.label_index, b" ".join(each.text.casefold().encode().split()))
-        for each in passages
-    )
-    return _hash_keys(keys)
+def hash_passages(parser: ExampleParser, passages: Sequence[Document]) -> Hashes:
+    """Passages with one task and target whose texts differ only in letter case or spacing are equal."""
+    return _hash_keys(parser.readers[each.task_index].create_key(each) for each in passages)
 
 
 def _hash_source(chunk: Chunk) -> int:
-    """Sum the hashes of the lines or Parquet rows, so that the division into chunks does not matter."""
+    """Sum the hashes of the lines or rows, so that the division into chunks does not matter."""
     content = chunk.content
-    keys = content.splitlines() if isinstance(content, bytes) else (ascii(row).encode() for row in content)
+    keys = content.splitlines() if isinstance(content, bytes) else map(_describe_row, content)
     return int(_hash_keys(filter(None, keys)).sum())
+
+
+def _describe_row(row: Values | str) -> bytes:
+    """Omit the columns whose presence depends on the model."""
+    return ascii(row if isinstance(row, str) else [row.get(name) for name in COLUMN_NAMES]).encode()
 
 
 def _hash_keys(keys: Iterable[bytes]) -> Hashes:
@@ -140,13 +148,6 @@ def extend_total_hash(
 def extend_set_hash(set_hash: int | None, hashes: Hashes, sample_counts: NDArray[np.uint32]) -> int | None:
     """Add passages to the hash of a set. An unknown set_hash stays None."""
     return None if set_hash is None else (set_hash + int(hashes[sample_counts > 0].sum())) & UINT64_MASK
-
-
-def _split_document(document: Document, spec: ModelSpec) -> list[Document]:
-    if len(document.text) <= MIN_PASSAGE_LIMIT:
-        return [document]
-    texts = split_passages(document.text, spec.sequence_length)
-    return [msgspec.structs.replace(document, text=text) for text in texts]
 
 
 def _divide_data(data: bytes, passage_ends: dict[int, int]) -> Iterator[tuple[bytes, int]]:

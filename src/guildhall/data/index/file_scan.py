@@ -9,8 +9,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.data.examples import describe_location
-from guildhall.data.formats import Chunk, LineContinuedError, parse_rows, read_chunks, read_layout
+from guildhall.data.examples import ExampleParser, describe_location
+from guildhall.data.formats import Chunk, LineContinuedError, parse_rows, read_chunks
 from guildhall.data.index.blocks import MAX_STORED_INVALID_ROWS, IndexedChunk, index_chunk
 from guildhall.data.index.catalog import read_signature
 from guildhall.data.index.changes import compute_checksum, has_copied_content
@@ -74,22 +74,23 @@ class FileScan:
         """Yield callbacks that pass results to the writer. Call each once, in order, at any later time."""
         problem = ""
         is_complete = True
-        dialect = self._state.dialect
+        dialect, parser = self._state.dialect, ExampleParser(spec)
         try:
             # read_layout fails on a small compressed file while a stream is being appended to it.
             known_layout = self._state.layout if self._state.row_counts.valid else None
-            layout = known_layout or read_layout(self._path, dialect)
+            layout = known_layout or parser.read_layout(self._path, dialect)
             file_size = None
             if not layout.is_seekable:
                 file_size = self._identify_content()
                 # A layout that predates the checksum could be that of a replaced file.
-                layout = known_layout or read_layout(self._path, dialect)
+                layout = known_layout or parser.read_layout(self._path, dialect)
             start, start_layout = self._state.end or layout.start, self._state.end_layout or layout
             for chunk in read_chunks(self._path, start_layout, start, dialect, file_size, not self._is_new):
                 if self._is_refused:
                     break
                 if not chunk.is_terminated and not self._wait_for_last_row(layout, chunk):
-                    problem = "the last row is incomplete; it is used once a line break ends it"
+                    ending = "blank line" if layout.format == "conll" else "line break"
+                    problem = f"the last row is incomplete; it is used once a {ending} ends it"
                     is_complete = not layout.is_seekable
                     break
                 result = executor.submit(index_chunk, spec, chunk)

@@ -20,7 +20,9 @@ def describe_usage(catalog: Catalog) -> str:
         "duplicate samples left out": sum(segment.duplicate_sample_count for segment in catalog.segments),
         "invalid rows left out": counts.invalid,
         "unlabelled rows left out": counts.unlabelled,
-        "rows left out because their answer is reject or ignore": counts.rejected,
+        "rows left out as rejected, not annotated or in other languages": counts.rejected,
+        f"pairs left out because they exceed sequence_length={catalog.spec.sequence_length}": counts.too_long,
+        "passages with an entity that cuts a word and so does not train": counts.unaligned,
         "files refused in whole or part": sum(bool(state.problem) for state in states),
         "files of other types ignored": catalog.progress.ignored_file_count,
     }
@@ -74,6 +76,11 @@ def _describe_files(catalog: Catalog) -> Iterator[str]:
             yield f"{path}: refused{extent}: {state.problem}"
         if count := state.row_counts.unlabelled:
             yield f"{path}: {count:,} rows have no label, and the model has no task for unlabelled text"
+        if count := state.row_counts.too_long:
+            yield (
+                f"{path}: {count:,} pairs exceed sequence_length={catalog.spec.sequence_length}, "
+                "and are left out, because truncation could make their targets wrong"
+            )
 
 
 def _describe_rows(catalog: Catalog) -> Iterator[str]:

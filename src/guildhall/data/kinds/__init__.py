@@ -7,8 +7,8 @@ from dataclasses import replace
 import numpy as np
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.data.batch import Batch, Indexes, validate_targets
-from guildhall.data.kinds.base import NO_TARGET, TaskKind
+from guildhall.data.batch import NO_TARGET, Batch, Indexes, validate_targets
+from guildhall.data.kinds.base import TaskKind
 from guildhall.data.kinds.classification import Classification, PairClassification
 from guildhall.data.kinds.language_model import CausalLanguageModel, MaskedLanguageModel
 from guildhall.data.kinds.masked_token import MaskedToken

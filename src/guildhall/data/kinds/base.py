@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.manifest import ModelSpec, Task
 from guildhall.data.batch import Batch, Indexes, IntArray
+from guildhall.data.readers.base import ExampleReader
 from guildhall.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -22,8 +23,6 @@ if TYPE_CHECKING:
 
 HeadType = Literal["pooled", "token", "embedding", "vocabulary"]
 
-# Fills the elements of Batch.targets that a sample does not use.
-NO_TARGET = -1
 # The loss of this many targets in a text weighs as much as that of one label. A sample's loss is not divided
 # by its own length, so its update and its score grow with its targets.
 TARGETS_PER_LABEL = 8
@@ -49,6 +48,8 @@ class Readout:
 class TaskKind(ABC):
     """One task of one model. Each method receives only samples of that task."""
 
+    # Turns the rows of files and uploads into samples. This one reads unlabelled text.
+    reader_type: type[ExampleReader] = ExampleReader
     head_type: HeadType = "pooled"
     # None if the kind takes no labels.
     min_label_count: int | None = None

@@ -6,9 +6,12 @@ import numpy as np
 
 from guildhall.data.batch import Batch
 from guildhall.data.kinds.base import Readout, TaskKind
+from guildhall.data.readers.labels import LabelReader
+from guildhall.data.readers.pairs import PairLabelReader
 
 
 class Classification(TaskKind):
+    reader_type = LabelReader
     min_label_count = 2
 
     def create_readout(self, samples: Batch, visit_seed: int | None) -> Readout:
@@ -21,4 +24,4 @@ class Classification(TaskKind):
 
 
 class PairClassification(Classification):
-    pass
+    reader_type = PairLabelReader

@@ -9,12 +9,14 @@ from guildhall.data.batch import Batch
 from guildhall.data.hashing import derive_seed, hash_counter
 from guildhall.data.kinds.base import TARGETS_PER_LABEL, Readout, TaskKind
 from guildhall.data.masking import get_mask_token
+from guildhall.data.readers.base import ProseReader
 from guildhall.data.tokenizer import load_tokenizer
 
 MASKED_PERCENT = 15
 
 
 class LanguageModel(TaskKind):
+    reader_type = ProseReader
     head_type = "vocabulary"
 
     def count_outputs(self) -> int:

@@ -8,9 +8,11 @@ from numpy.typing import NDArray
 
 from guildhall.data.batch import Batch, IntArray
 from guildhall.data.kinds.base import BinaryKind, Readout
+from guildhall.data.readers.labels import LabelSetReader
 
 
 class MultiLabel(BinaryKind):
+    reader_type = LabelSetReader
     min_label_count = 1
 
     def list_initial_biases(self) -> list[float]:

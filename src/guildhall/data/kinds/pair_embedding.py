@@ -11,8 +11,9 @@ from typing import TYPE_CHECKING
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.data.batch import Batch, Indexes, IntArray
-from guildhall.data.kinds.base import NO_TARGET, Readout, TaskKind
+from guildhall.data.batch import NO_TARGET, Batch, Indexes, IntArray
+from guildhall.data.kinds.base import Readout, TaskKind
+from guildhall.data.readers.pairs import TranslationReader
 from guildhall.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -35,6 +36,7 @@ class PairReadout(Readout):
 
 
 class PairEmbedding(TaskKind):
+    reader_type = TranslationReader
     head_type = "embedding"
     option_names = ("languages",)
     visit_group_size = 64

@@ -12,14 +12,15 @@ from numpy.typing import NDArray
 
 from guildhall.data.batch import Batch
 from guildhall.data.kinds.base import BinaryKind, Readout
+from guildhall.data.readers.pairs import SCORE_STEPS, PairScoreReader
 from guildhall.errors import InvalidInputError
 
-SCORE_STEPS = 1_000_000
 # A constant prediction of evenly spread scores then has about the loss of a guess between two labels.
 LOSS_WEIGHT = 4.0
 
 
 class PairRegression(BinaryKind):
+    reader_type = PairScoreReader
     option_names = ("score_range",)
 
     def validate_task(self) -> None:

@@ -10,14 +10,16 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.data.batch import Batch, IntArray
-from guildhall.data.kinds.base import NO_TARGET, TARGETS_PER_LABEL, Readout, TaskKind
+from guildhall.data.batch import NO_TARGET, Batch, IntArray
+from guildhall.data.kinds.base import TARGETS_PER_LABEL, Readout, TaskKind
+from guildhall.data.readers.entities import EntityReader
 
 # A new head predicts that this fraction of words is outside any entity.
 INITIAL_OUTSIDE_PROBABILITY = 0.85
 
 
 class TokenTagging(TaskKind):
+    reader_type = EntityReader
     head_type = "token"
     min_label_count = 1
 

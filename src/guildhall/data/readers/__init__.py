@@ -1,0 +1,1 @@
+"""For each shape of example, the way from a row to samples. A TaskKind names its reader."""
