@@ -11,10 +11,12 @@ import torch
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.batch import Batch
 from guildhall.data.masking import move_masks
+from guildhall.errors import InvalidInputError
 from guildhall.models.factory import build_model
 from guildhall.models.precision import Float64Mode
 from guildhall.models.split import SplitModel
 from guildhall.testing.checks.near_ties import NearTieMode
+from guildhall.testing.checks.reference_heads import ReferenceHeads
 from guildhall.testing.checks.reference_training import (
     Vector64,
 )
@@ -45,6 +47,7 @@ class ReferenceModel:
         )
         self._label_counts = [len(task.labels) or spec.vocabulary_size for task in spec.tasks]
         self._first_columns = torch.tensor([0, *self._label_counts]).cumsum(dim=0)
+        self._heads = ReferenceHeads(spec, self._module)
 
     def compute_losses(self, weights: Vector64, batch: Batch) -> Vector64:
         """Return each sample's loss in evaluation mode."""
@@ -69,6 +72,19 @@ class ReferenceModel:
             gradient += self._run_backward(self._run_forward(batch[rows], None) @ factors[rows])
         return gradient
 
+    def draw_head_direction(
+        self, weights: Vector64, batch: Batch, variances: Vector64, seed: int
+    ) -> Vector64 | None:
+        """Return a curvature direction with each sample's part of variances, or None without task heads."""
+        if not self._spec.has_task_heads:
+            return None
+        self._load_weights(weights)
+        terms = [
+            predictions.project_curvature(np.random.default_rng([seed, row]))
+            for row, predictions in enumerate(self._heads.predict_samples(batch))
+        ]
+        return self._run_backward(torch.stack(terms) @ torch.tensor(variances).sqrt())
+
     def compute_visit_gradient(self, weights: Vector64, batch: Batch, dropout_seed: int) -> Vector64:
         """Return the gradient of the summed loss in training mode."""
         return self.sum_gradients(weights, move_masks(self._spec, batch, dropout_seed), dropout_seed)
@@ -87,7 +103,7 @@ class ReferenceModel:
         """
         if is_local:
             node_part = self.compute_visit_gradient(node_weights, batch, dropout_seed)
-            if self._spec.masked_task_index in batch.tasks:
+            if self._spec.has_task_heads or self._spec.masked_task_index in batch.tasks:
                 return np.stack([node_part, np.zeros_like(weights)])
         self._load_weights(node_weights)
         with torch.no_grad():
@@ -115,6 +131,10 @@ class ReferenceModel:
     def _run_forward(
         self, batch: Batch, dropout_seed: int | None, activations: torch.Tensor | None = None
     ) -> torch.Tensor:
+        if self._spec.has_task_heads:
+            if dropout_seed is not None and build_model(self._spec).dropped_value_count:
+                raise InvalidInputError("the checker cannot repeat the dropout of a model with task heads")
+            return torch.stack([x.compute_loss() for x in self._heads.predict_samples(batch, dropout_seed)])
         tasks, labels = (torch.tensor(column, dtype=torch.int64) for column in (batch.tasks, batch.labels))
         log_probabilities = self._compute_log_probabilities(batch, dropout_seed, activations)
         losses = -log_probabilities[torch.arange(len(batch)), self._first_columns[tasks] + labels]

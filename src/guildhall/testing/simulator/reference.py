@@ -81,6 +81,9 @@ class _Classifier:
     def compute_losses(self, weights: Floats, batch: Batch) -> Floats:
         return model.compute_losses(weights, batch)
 
+    def draw_head_direction(self, weights: Floats, batch: Batch, variances: Floats, seed: int) -> None:
+        return None
+
     def compute_probabilities(self, weights: Floats, batch: Batch) -> list[Floats]:
         probabilities = np.exp(-model.compute_losses(weights, batch))[:, np.newaxis]
         return list(np.where(batch.labels[:, np.newaxis] == (0, 1), probabilities, 1 - probabilities))
