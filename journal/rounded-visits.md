@@ -54,7 +54,7 @@ The model check selects, element by element, the other levels that reduce its re
 The effect of a level is computed from the slope at the updated model. We first used the slope at the parent, which rejected a correct score in a run with six members, whose updates are large.
 The margin is 2^-18 of a block's largest element. With 2^-19, a trained model still had 8e-5 unexplained differences per visit that were large enough to matter, and with 2^-18 it had 3e-7.
 An independent review (by a model) measured what that interval adds to a protected score's tolerance: 3e-6 at the median of 177 scores and 1.4e-5 at most, while their errors were at most 3.1e-7.
-The goal is 1e-6, so the check is too wide there. Scoring the levels that the model check selects would narrow it, and is not built.
+The goal is 1e-6, so that was too wide. A protected score may now use only the other levels that the committed model shows, and those at which two members' levels could cancel.
 `entry verify` rounds three times, with the boundaries shifted either way. If its verdict differs from the entry's, it tries the roundings that are extreme for each rule.
 The simulator's backend computes in float64 between float32 tensors, so its reference finds the exact levels.
 

@@ -11,6 +11,7 @@ from guildhall.member.rounded_visits import repeat_visit
 from guildhall.models.factory import build_model
 from guildhall.testing.checks.reference_rounding import (
     Alternatives,
+    find_changed_elements,
     round_gradient,
     round_weights,
     subtract_alternatives,
@@ -84,3 +85,10 @@ def test_other_level_explains_the_score_of_a_large_update(has_subset):
 
     assert abs(alternatives.reduce_gain_error(error, update, loss, subset)) < 1e-3 * abs(error)
     assert abs(alternatives.reduce_gain_error(2 * error, update, loss, subset)) > 0.5 * abs(error)
+
+
+def test_only_levels_that_the_model_shows_or_that_cancel_may_explain_a_score():
+    first = Alternatives(np.array([0, 1, 2, 3]), np.array([1.0, 1.0, 1.0, 1.0]))
+    second = Alternatives(np.array([2, 3]), np.array([-1.0, 1.0]))
+    residual = np.array([1.0, 0.01, 0.0, 0.0, 1.0])
+    assert find_changed_elements(residual, [first, second]).tolist() == [True, False, True, False, False]

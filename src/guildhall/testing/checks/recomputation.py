@@ -33,11 +33,16 @@ from guildhall.testing.checks.reference_entries import (
     MapFunction,
     RecordedEntry,
     StepInputs,
+    check_boundary_scores,
     recompute_entries,
     resolve_near_ties,
 )
 from guildhall.testing.checks.reference_noise import NoiseChecker
-from guildhall.testing.checks.reference_rounding import subtract_alternatives
+from guildhall.testing.checks.reference_rounding import (
+    Alternatives,
+    find_changed_elements,
+    subtract_alternatives,
+)
 from guildhall.testing.checks.reference_training import (
     OptimizerStep,
     Vector64,
@@ -234,7 +239,11 @@ def replay_entries(
 
     def recompute_chunks(entries: Sequence[RecordedEntry]) -> list[ChunkResult]:
         chunks = (entries[index::chunk_count] for index in range(chunk_count))
-        return list(map_chunks(functools.partial(recompute_entries, inputs), chunks))
+        results: list[ChunkResult] = list(map_chunks(functools.partial(recompute_entries, inputs), chunks))
+        is_changed = find_changed_elements(*_subtract_updates(inputs, results, next_weights))
+        boundary_entries = [entry for result in results for entry in result.boundary_entries]
+        results[0].violations += check_boundary_scores(inputs, boundary_entries, is_changed)
+        return results
 
     results = recompute_chunks(entries)
     residual, tolerance = compute_residual(inputs, results, next_weights)
@@ -256,9 +265,14 @@ def compute_residual(
     tolerance += UPDATE_RELATIVE_TOLERANCE * np.linalg.norm(norms)
     # The supplementary noise is computed in float32, and added to the updates in it.
     tolerance += SUPPLEMENT_RELATIVE_TOLERANCE * np.linalg.norm(inputs.supplementary_noise)
+    return subtract_alternatives(*_subtract_updates(inputs, chunks, next_weights)), float(tolerance)
+
+
+def _subtract_updates(
+    inputs: StepInputs, chunks: Sequence[ChunkResult], next_weights: Vector64
+) -> tuple[Vector64, list[Alternatives]]:
     change = sum((chunk.applied_sum for chunk in chunks), inputs.supplementary_noise)
-    alternatives = [each for chunk in chunks for each in chunk.alternatives]
-    return subtract_alternatives(next_weights - inputs.weights - change, alternatives), float(tolerance)
+    return next_weights - inputs.weights - change, [each for chunk in chunks for each in chunk.alternatives]
 
 
 def create_step_inputs(

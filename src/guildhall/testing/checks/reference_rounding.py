@@ -92,6 +92,18 @@ def subtract_alternatives(residual: Vector64, alternatives: Sequence[Alternative
         indexes, differences = np.delete(indexes, chosen), np.delete(differences, chosen)
 
 
+def find_changed_elements(residual: Vector64, alternatives: Sequence[Alternatives]) -> NDArray[np.bool_]:
+    """Return where residual, an error of a sum of vectors, permits that one of them has its other level.
+
+    That includes the elements at which two other levels could cancel.
+    """
+    indexes, differences = map(np.concatenate, zip(Alternatives(), *alternatives, strict=True))
+    is_changed = np.zeros(len(residual), bool)
+    is_changed[indexes[np.abs(residual[indexes]) > np.abs(differences) / 2]] = True
+    is_changed[np.intersect1d(indexes[differences > 0], indexes[differences < 0])] = True
+    return is_changed
+
+
 def round_share(
     update: Vector64, noise: Vector64, unit: float, relative_margin: float = SHARE_RELATIVE_MARGIN
 ) -> tuple[Vector64, Alternatives]:
