@@ -1,5 +1,7 @@
 """Processes are slow but alive. Times are virtual."""
 
+from dataclasses import replace
+
 import pytest
 
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
@@ -29,9 +31,8 @@ def count_steps(cluster, duration_seconds):
     return cluster.checker.model_version - version
 
 
-@pytest.mark.parametrize("period_seconds", [0.1, 0.8])
-def test_slow_worker_is_avoided_until_it_recovers(cluster, period_seconds):
-    cluster.processes["worker-0"].throttle_process(25, period_seconds, running_fraction=0.1)
+def test_slow_worker_is_avoided_until_it_recovers(cluster):
+    cluster.processes["worker-0"].throttle_process(25, period_seconds=0.8, running_fraction=0.1)
     cluster.scheduler.advance_time(8)
     epoch = cluster.get_leader().epoch
 
@@ -41,16 +42,32 @@ def test_slow_worker_is_avoided_until_it_recovers(cluster, period_seconds):
     assert cluster.scheduler.run_until(lambda: len(cluster.checker.records[-1].workers) == 2, 20)
 
 
-@pytest.mark.parametrize("period_seconds", [0.1, 0.5])
-def test_slow_leader_is_replaced_once(cluster, period_seconds):
+def test_slow_leader_is_replaced_once(cluster):
     name = cluster.get_leader().name
-    cluster.processes[name].throttle_process(25, period_seconds, running_fraction=0.1)
+    cluster.processes[name].throttle_process(25, period_seconds=0.5, running_fraction=0.1)
     cluster.scheduler.advance_time(8)
     leader = cluster.get_leader()
 
     assert leader.name != name
     assert count_steps(cluster, 16) >= 35
     assert cluster.get_leader().epoch == leader.epoch
+
+
+@pytest.mark.parametrize("role", ["worker", "orchestrator"])
+@pytest.mark.parametrize(("step_seconds", "expected_epoch_count"), [(0.125, 1), (0.4, 0)])
+def test_brief_stalls_start_an_epoch_only_if_they_lower_the_rate(role, step_seconds, expected_epoch_count):
+    with simulate_cluster(
+        Scheduler(seed=0), replace(SHAPE, min_step_interval_seconds=step_seconds)
+    ) as cluster:
+        cluster.has_random_failures = False
+        cluster.scheduler.advance_time(12)
+        leader = cluster.get_leader()
+        name = "worker-0" if role == "worker" else leader.name
+        cluster.processes[name].throttle_process(25, period_seconds=0.1, running_fraction=0.1)
+        cluster.scheduler.advance_time(8)
+
+        assert count_steps(cluster, 40 * step_seconds) >= 35
+        assert cluster.get_leader().epoch == leader.epoch + expected_epoch_count
 
 
 def test_nothing_is_replaced_if_every_process_is_slow(cluster):

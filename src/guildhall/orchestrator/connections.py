@@ -92,6 +92,7 @@ class WorkerConnections:
                         await asyncio.sleep(RECONNECT_DELAY_SECONDS / 2)
                     tasks.pop(endpoint).cancel()
                 self.router.update_workers(workers)
+                self.slow_peers.hosts = {endpoint.name: endpoint.host for endpoint in workers}
                 # Training without a minority of congested workers is faster than waiting for them.
                 self._congestion_detector.min_peer_count = len(workers) // 2 + 1
                 for endpoint in workers:

@@ -127,6 +127,7 @@ class Orchestrator:
                 self._election.record_yield(epoch)
         finally:
             self._runner = None
+            self._slow_peers.step_rate.end_epoch()
             STOPPED_MEMBERS.set(0)
             STOPPED_TASKS.set(0)
 
@@ -135,6 +136,9 @@ class Orchestrator:
         # Half a timeout suffices, because a connection has already timed out when it leaves the pool.
         outage = OutageTimer("any worker", self._timeout_seconds / 2, loop.time())
         while True:
+            if self._runner:
+                version = self._runner.committed.head.model_version
+                self._slow_peers.step_rate.record_version(version, loop.time())
             status = self._get_status(loop.time())
             self._cut_off_detector.record_own_status(status)
             STOPPED_MEMBERS.set(status.stopped_member_count)
