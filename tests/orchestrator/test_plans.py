@@ -14,7 +14,7 @@ from guildhall.accounting.profiles import DenyAll, MaxSkillGain
 from guildhall.formats.weights import Checkpoint
 from guildhall.formats.wire.step_messages import SessionKey, WorkerStatus
 from guildhall.orchestrator.membership import Membership
-from guildhall.orchestrator.plans import Planner
+from guildhall.orchestrator.plans import Planner, is_exchanged
 from guildhall.orchestrator.step import PlannerState
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.protection.shares import describe_row_shortage
@@ -190,3 +190,8 @@ def test_periods_enlarge_no_protected_visit_beyond_its_nodes_rows(
         for row_count, quota in zip(row_counts, plan.quotas, strict=True):
             assert describe_row_shortage(membership.control.manifest.model, row_count, quota) is None
     assert {1 << plan.period_exponents[0] for plan in plans} == {expected_period}
+
+
+@pytest.mark.parametrize(("holders_per_host", "expected"), [(0.5, False), (1.4, True), (14, False)])
+def test_probe_is_exchanged_only_if_most_hosts_need_it_for_few_samples(holders_per_host, expected):
+    assert is_exchanged(holders_per_host, mean_quota=10, probe_sample_count=64) == expected

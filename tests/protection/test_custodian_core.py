@@ -13,7 +13,13 @@ from guildhall.custodian.checker_processes import CheckerProcesses
 from guildhall.custodian.core import CustodianCore
 from guildhall.custodian.server import CustodianServer, JobRunners
 from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError
-from guildhall.formats.wire.custodian_messages import ReleaseSum, SealedShare, SetBasis, ShareContext
+from guildhall.formats.wire.custodian_messages import (
+    OfferBasis,
+    ReleaseSum,
+    SealedShare,
+    SetBasis,
+    ShareContext,
+)
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.key_streams import expand_mask_bits
 from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, draw_noise, expand_noise
@@ -200,6 +206,23 @@ def test_share_is_opened_once_and_for_a_bounded_number_of_directions():
         core.set_basis(SetBasis(STEP, create_basis(np.eye(MAX_DIRECTION_COUNT + 1, 600))), "worker-1")
     with pytest.raises(InvalidInputError, match="parameter_count"):
         core.set_basis(SetBasis(STEP, create_basis(np.eye(3, 601))), "worker-1")
+
+
+def test_hosts_with_equal_bases_send_one():
+    submission = Submission(UPDATES)
+    core, request = submission.core, submission.request
+    early, late = (
+        replace(request, coordinator_name="worker-3", shares=part)
+        for part in (request.shares[:1], request.shares[1:])
+    )
+    core.add_shares(early)
+    offers = {"worker-0": b"a", "worker-3": b"a", "worker-6": b"b"}
+    answers = [core.offer_basis(OfferBasis(STEP, digest), name) for name, digest in offers.items()]
+    assert answers == [True, False, True]
+    submission.check_shares(late)
+
+    assert core.has_all_inputs(ReleaseSum(STEP, frozenset(range(3)), b""))
+    assert (submission.add_worker_shares(submission.release_sum()) == UPDATES.sum(0)).all()
 
 
 @pytest.mark.parametrize("update", [np.full(600, 100), MAX_UNITS * np.eye(600)[0]])

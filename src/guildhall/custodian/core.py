@@ -24,7 +24,7 @@ from guildhall.custodian.jobs import (
 from guildhall.dataplane.arena import Arena, Shared
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.custodian_messages import CheckShares, Omission, ReleaseSum, SetBasis
+from guildhall.formats.wire.custodian_messages import CheckShares, OfferBasis, Omission, ReleaseSum, SetBasis
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.projections import Projector, compute_group_size
 from guildhall.protection.sealing import SeedOpener
@@ -39,6 +39,9 @@ class StepBatch:
     # Both by the name of a host's coordinator.
     bases: dict[str, SharedBasis] = field(default_factory=dict)
     waiting_shares: defaultdict[str, list[WaitingShare]] = field(default_factory=lambda: defaultdict(list))
+    # The coordinator that sends a basis: by its digest, and by the name of each coordinator that offered it.
+    senders_by_digest: dict[bytes, str] = field(default_factory=dict)
+    senders_by_name: dict[str, str] = field(default_factory=dict)
     received_indexes: set[int] = field(default_factory=set)
     # Both by checker index. A total covers the checker's finished jobs, unless it is running another.
     jobs: defaultdict[int, list[CheckJob]] = field(default_factory=lambda: defaultdict(list))
@@ -49,7 +52,7 @@ class StepBatch:
 
 
 class CustodianCore:
-    """After set_basis, add_shares and finish_check, the caller runs each job of start_checks.
+    """After offer_basis, set_basis, add_shares and finish_check, the caller runs each job of start_checks.
 
     Every method with a request raises ConflictError if its step has ended.
     """
@@ -64,6 +67,15 @@ class CustodianCore:
         self._batch: StepBatch | None = None
         # By epoch: the latest step that has had a batch. No step up to it gets another.
         self._latest_steps: dict[int, int] = {}
+
+    def offer_basis(self, request: OfferBasis, coordinator_name: str) -> bool:
+        """Return whether coordinator_name must send its basis. If not, its shares use an equal one."""
+        batch = self._open_batch(request.step)
+        sender = batch.senders_by_digest.setdefault(request.digest, coordinator_name)
+        batch.senders_by_name[coordinator_name] = sender
+        waiting_shares = batch.waiting_shares.pop(coordinator_name, [])
+        batch.waiting_shares[sender] += waiting_shares
+        return sender == coordinator_name
 
     def set_basis(self, request: SetBasis, coordinator_name: str) -> None:
         batch, basis = self._open_batch(request.step), request.basis
@@ -87,7 +99,8 @@ class CustodianCore:
             raise ConflictError(f"a share of member_indexes={indexes} was already received in {batch.step}")
         batch.received_indexes.update(indexes)
         waiting_shares = (WaitingShare(share, request.random_seed) for share in request.shares)
-        batch.waiting_shares[request.coordinator_name] += waiting_shares
+        sender = batch.senders_by_name.get(request.coordinator_name, request.coordinator_name)
+        batch.waiting_shares[sender] += waiting_shares
 
     def start_checks(self) -> list[CheckJob]:
         """Divide the waiting shares that have a basis among the idle checkers, the lowest indexes first."""
@@ -128,7 +141,7 @@ class CustodianCore:
 
     def has_all_inputs(self, request: ReleaseSum) -> bool:
         batch = self._open_batch(request.step)
-        has_bases = batch.waiting_shares.keys() <= batch.bases.keys()
+        has_bases = all(name in batch.bases for name, shares in batch.waiting_shares.items() if shares)
         return has_bases and request.member_indexes <= batch.received_indexes
 
     def is_checking(self, request: ReleaseSum) -> bool:

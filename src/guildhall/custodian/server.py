@@ -38,6 +38,10 @@ class CustodianServer:
                 return self._core.session_key
             case messages.ReleaseSum():
                 return await self._release_sum(request)
+            case messages.OfferBasis():
+                is_needed = self._core.offer_basis(request, peer.name)
+                self._start_checks()
+                return is_needed
             case messages.SetBasis():
                 self._core.set_basis(request, peer.name)
             case messages.CheckShares():

@@ -151,7 +151,13 @@ def divide_plan(plan: Plan, membership: Membership, late_steps: dict[int, int]) 
     totals = Counter[str]()
     for counts in host_counts.values():
         totals.update(counts)
-    common_skills = tuple(sorted(name for name, count in totals.items() if count >= len(host_counts)))
+    mean_quota = plan.message.batch_size / max(1, int(np.count_nonzero(columns["quotas"])))
+    common_skills = tuple(
+        name
+        for name, count in sorted(totals.items())
+        if (skill := membership.control.skills.get(name))
+        and is_exchanged(count / len(host_counts), mean_quota, skill.sample_count)
+    )
     for name, shard in shards.items():
         indexes = [*shard, *late_parts.get(name, ())]
         rows = np.array(indexes, np.intp)
@@ -161,6 +167,11 @@ def divide_plan(plan: Plan, membership: Membership, late_steps: dict[int, int]) 
         if name in host_counts:
             fields |= {"host_skills": tuple(sorted(host_counts[name])), "common_skills": common_skills}
         yield Send((name,), replace(plan.message, late_steps=late_parts.get(name, {}), **fields))
+
+
+def is_exchanged(holders_per_host: float, mean_quota: float, probe_sample_count: int) -> bool:
+    """A host waits for another's probe only if that costs more than its holders' visits."""
+    return holders_per_host >= 1 and holders_per_host * mean_quota < probe_sample_count
 
 
 def build_assignments(

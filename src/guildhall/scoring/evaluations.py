@@ -53,13 +53,16 @@ class HostEvaluations:
         """
         arena = self._scoring.arena
         drawn = self._weight_tasks(control, await self._sampler.draw_samples(control.validation_set, draw))
-        evaluation = await self._evaluate_draw(step, parent, drawn)
+        # Shares wait for the directions. On one host, the probes' longer path through the nodes goes first.
+        is_urgent = label_direction is not None and self._collective.host_count > 1
+        priority = Priority.URGENT if is_urgent else Priority.NORMAL
+        evaluation = await self._evaluate_draw(step, parent, drawn, priority)
         drawn.report_losses(evaluation.losses)
         draw_weights = drawn.weights.value if drawn.weights else None
         subset = choose_scoring_subset(control, step, drawn.samples.value, evaluation.losses, draw_weights)
         shared_evaluation = arena.share_value(evaluation)
         arguments = parent, drawn.samples, shared_evaluation, subset, drawn.weights
-        baseline = self._queue.run_shared_job(Priority.NORMAL, jobs.create_baseline, *arguments)
+        baseline = self._queue.run_shared_job(priority, jobs.create_baseline, *arguments)
         if label_direction is None:
             return SharedBaseline(
                 drawn.samples, arena.copy_value(await baseline), drawn.rows, shared_evaluation
@@ -68,10 +71,7 @@ class HostEvaluations:
         seeds = [derive_seed("curvature", step, index) for index in range(CURVATURE_DIRECTION_COUNT)]
         inputs = parent, drawn.samples, arena.share_value(evaluation.losses), drawn.weights
         curvatures = asyncio.gather(
-            *(
-                self._queue.run_shared_job(Priority.NORMAL, jobs.evaluate_curvature, *inputs, each)
-                for each in seeds
-            )
+            *(self._queue.run_shared_job(priority, jobs.evaluate_curvature, *inputs, each) for each in seeds)
         )
         scoring_baseline, rows = await asyncio.gather(baseline, curvatures)
         directions = arena.share_value(
@@ -149,7 +149,7 @@ class HostEvaluations:
         return step % self._collective.host_count == self._collective.host_index
 
     async def _evaluate_draw(
-        self, step: int, parent: Shared[ModelState], drawn: DrawnSamples
+        self, step: int, parent: Shared[ModelState], drawn: DrawnSamples, priority: Priority
     ) -> DrawEvaluation:
         collective = self._collective
         sample_count = len(drawn.samples.value)
@@ -165,7 +165,7 @@ class HostEvaluations:
         results = await asyncio.gather(
             *(
                 self._queue.run_shared_job(
-                    Priority.NORMAL, jobs.evaluate_draw_rows, parent, drawn.samples, rows, drawn.weights
+                    priority, jobs.evaluate_draw_rows, parent, drawn.samples, rows, drawn.weights
                 )
                 for rows in own_parts
             )

@@ -4,7 +4,9 @@ Call order: check_reply for each visit; submit_shares and add_shares, in each ro
 then create_results.
 """
 
+import contextlib
 import functools
+import hashlib
 import logging
 from collections.abc import Awaitable
 from typing import NamedTuple, cast
@@ -17,7 +19,7 @@ from guildhall.accounting.noise_floor import count_floor_samples
 from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.codecs.shares import Share, compute_step_unit
 from guildhall.dataplane.arena import Shared
-from guildhall.errors import InvalidInputError
+from guildhall.errors import GuildhallError, InvalidInputError
 from guildhall.formats.entries import DISCOUNT_SCALE
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire import custodian_messages as messages
@@ -36,6 +38,9 @@ from guildhall.transport.tensors import view_tensor
 from guildhall.worker.custodian_links import CustodianLinks
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.share_verdicts import read_verdict
+
+# No step waits for this timeout, because the release has its own.
+OFFER_TIMEOUT_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 _get_random_rows = functools.lru_cache(1)(RandomRows)
@@ -84,13 +89,22 @@ class ShareCollector:
         # By member index.
         self._submitted: dict[int, _SubmittedShare] = {}
 
-    async def send_basis(self) -> None:
+    async def send_basis(self, has_other_hosts: bool) -> None:
         """A host's coordinator calls this at the start of the step."""
         directions = await self._get_directions()
         basis = self._create_basis(memoryview(directions.value.tobytes()))
         # A reused slot could contain a member's update, which must not reach the custodian.
         directions.verify()
-        self._services.custodians.send_message(self._session_key, messages.SetBasis(self._plan.key, basis))
+        custodians, key = self._services.custodians, self._session_key
+        # After a failed offer, the custodian omits this host's members.
+        with contextlib.suppress(GuildhallError):
+            if has_other_hosts:
+                offer = messages.OfferBasis(self._plan.key, hashlib.sha256(basis.directions).digest())
+                if not await custodians.call_custodian(
+                    key, offer, bool, lambda _: True, OFFER_TIMEOUT_SECONDS
+                ):
+                    return
+            custodians.send_message(key, messages.SetBasis(self._plan.key, basis))
 
     async def check_reply(
         self,

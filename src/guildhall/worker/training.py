@@ -198,7 +198,7 @@ class EpochTrainer:
             # Shares are scored before their sum is released, so that no custodian can fail between the two.
             shares = ShareCollector(plan, services, start_baseline())
             if coordinator:
-                self._start_task(shares.send_basis())
+                self._start_task(shares.send_basis(has_other_hosts=len(self._hosts) > 1))
             # A coordinator without members would otherwise start the probes only after encoding the model.
             if self.shard.member_ids:
                 components.model_frames.set_model(ModelKey(self._epoch, plan.step), parent)

@@ -1,6 +1,6 @@
 """A worker's requests to a custodian, and the responses. The worker dials. Arrays are little-endian.
 
-In each step, every host's coordinator sends SetBasis, and every worker sends CheckShares as shares arrive.
+In each step, one coordinator sends SetBasis for each distinct basis, and every worker sends CheckShares.
 Neither waits for an answer, and they may arrive in any order. The first worker then sends ReleaseSum.
 """
 
@@ -49,6 +49,13 @@ class Basis(Struct, frozen=True):
     fingerprint_seed: int
     # Rows of float32.
     directions: memoryview
+
+
+class OfferBasis(Message, frozen=True):
+    """Precedes SetBasis if the step has several hosts. Answered by False if another host sends equal bits."""
+
+    step: StepKey
+    digest: Annotated[bytes, Meta(max_length=32)]
 
 
 class SetBasis(Message, frozen=True):
@@ -102,4 +109,4 @@ class ReleasedSum(Struct, frozen=True):
     supplement_fingerprint: tuple[float, float, float, float] = (0.0, 0.0, 0.0, 0.0)
 
 
-CustodianRequest = GetSessionKey | SetBasis | CheckShares | ReleaseSum
+CustodianRequest = GetSessionKey | OfferBasis | SetBasis | CheckShares | ReleaseSum

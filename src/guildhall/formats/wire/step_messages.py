@@ -125,7 +125,7 @@ class StartStep(Message, frozen=True):
     round_trip_seconds: dict[int, float] = {}
     # At most how many samples the member's node processes per step of its period, its own probes included.
     visit_sizes: dict[int, int] = {}
-    # For a coordinator: the skills of its host's visited members, and those that the average host needs.
+    # For a coordinator: the skills of its host's visited members, and those whose probes hosts exchange.
     host_skills: tuple[str, ...] = ()
     common_skills: tuple[str, ...] = ()
     # At most how many members the step applies with noise, and with shares. A node is visited only if that
