@@ -33,7 +33,7 @@ def check_disclosure(
 
 
 def _find_token_outputs(model: FlatModel) -> list[str]:
-    if not model.spec.has_masked_task:
+    if not model.spec.has_text_task:
         return []
     sizes = {model.spec.vocabulary_size, int(count_labels(model.spec).sum())}
     return [name for name, shape in model.parameter_shapes.items() if not sizes.isdisjoint(shape)]
