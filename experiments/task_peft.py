@@ -26,8 +26,8 @@ from experiments.task_benchmarks import (
     Row,
     list_labels,
 )
+from guildhall.data.kinds import metrics
 from guildhall.data.token_parts import split_tokens
-from guildhall.models import metrics
 from guildhall.models.split import pool_tokens
 
 BATCH_SIZE = 32
@@ -80,7 +80,7 @@ class Baseline:
         if self.benchmark.kind == "multi-label":
             return metrics.measure_micro_f1(logits > 0, labels > 0)
         if self.labels:
-            return metrics.measure_accuracy(logits.argmax(1), labels, len(self.labels))
+            return metrics.measure_accuracy(logits.argmax(1), labels)
         return metrics.measure_pearson(logits[:, 0], labels)
 
 
@@ -118,10 +118,13 @@ class EmbeddingBaseline(Baseline):
     def run_model(self, rows: list[Row]) -> tuple[Tensor, Any, Any]:
         queries, candidates = (self._embed_texts([row[key] for row in rows]) for key in ("text", "text_pair"))
         logits = SIMILARITY_SCALE * queries @ candidates.T
-        return functional.cross_entropy(logits, torch.arange(len(rows))), queries, candidates
+        targets = zip(candidates, (row["text_pair"] for row in rows), strict=True)
+        return functional.cross_entropy(logits, torch.arange(len(rows))), queries, targets
 
     def measure_metric(self, outputs: list[Any], targets: list[Any]) -> float:
-        return metrics.measure_retrieval_accuracy(torch.stack(outputs), torch.stack(targets))
+        candidates, texts = zip(*targets, strict=True)
+        keys = np.unique(texts, return_inverse=True)[1]
+        return metrics.measure_retrieval_accuracy(torch.stack(outputs), torch.stack(candidates), keys)
 
     def _embed_texts(self, texts: list[str]) -> Tensor:
         inputs = self.tokenize_texts(texts)
@@ -145,7 +148,9 @@ class CausalBaseline(Baseline):
 
     def run_model(self, rows: list[Row]) -> tuple[Tensor, Any, Any]:
         is_masked = self.benchmark.kind == "masked"
-        inputs = transformers.DataCollatorForLanguageModeling(self.tokenizer, mlm=is_masked)(rows)
+        inputs = transformers.DataCollatorForLanguageModeling(
+            self.tokenizer, mlm=is_masked, mask_replace_prob=1.0, random_replace_prob=0.0
+        )(rows)
         target_count = (inputs["labels"][:, int(not is_masked) :] != IGNORED_LABEL).sum()
         loss = self.model(**inputs).loss
         return loss, [loss * target_count], [target_count]

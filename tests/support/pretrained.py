@@ -25,23 +25,22 @@ def require_pretrained_model():
         pytest.skip(f"{PRETRAINED_MODEL} cannot be downloaded: {error}")
 
 
-def write_random_encoder(directory, model_type):
+def write_random_encoder(directory, model_type, class_name="AutoModel", **settings):
     """Save an encoder with 4 layers and 34 positions. Return its spec, with a new cooperative's options."""
     pytest.importorskip("peft", reason="the huggingface extra is not installed")
     import tokenizers
     import transformers
 
+    dimensions = {
+        "hidden_size": 16,
+        "intermediate_size": 16,
+        "num_hidden_layers": 4,
+        "num_attention_heads": 2,
+    }
     config = transformers.AutoConfig.for_model(
-        model_type,
-        vocab_size=128,
-        hidden_size=16,
-        intermediate_size=16,
-        num_hidden_layers=4,
-        num_attention_heads=2,
-        max_position_embeddings=34,
-        pad_token_id=1,
+        model_type, vocab_size=128, max_position_embeddings=34, pad_token_id=1, **dimensions | settings
     )
-    transformers.AutoModel.from_config(config).save_pretrained(directory)
+    getattr(transformers, class_name).from_config(config).save_pretrained(directory)
     vocabulary = {chr(index): index for index in range(1, config.vocab_size)} | {"[MASK]": 0}
     tokenizers.Tokenizer(tokenizers.models.BPE(vocabulary, [])).save(str(directory / "tokenizer.json"))
     spec = replace(TEXT_SPEC, factory="huggingface", options={}, tokenizer=str(directory))

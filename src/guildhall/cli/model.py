@@ -50,27 +50,30 @@ def export_model(
 
 
 @app.command("predict")
-def predict_labels(
+def predict_texts(
     directory: ExportArgument,
     texts: Annotated[list[str] | None, typer.Argument(show_default="the lines of standard input")] = None,
     task: Annotated[str, typer.Option(help="Required unless the model has one task or a default task.")] = "",
+    text_pair: Annotated[
+        str, typer.Option(help="The second text of each pair.", show_default="what follows a tab in the text")
+    ] = "",
 ) -> None:
-    """Print one line of JSON per text: the most probable label and all probabilities."""
+    """Print one line of JSON per text: its labels, entities, score, embedding or most probable tokens."""
     # Imported here, so that other commands do not load PyTorch.
     from guildhall.models.prediction import Predictor
 
     predictor = Predictor(directory)
     for text in texts or filter(str.strip, sys.stdin):
-        typer.echo(msgspec.json.encode(predictor.classify_text(text.removeprefix("\ufeff"), task)))
+        typer.echo(msgspec.json.encode(predictor.predict_text(text.removeprefix("\ufeff"), task, text_pair)))
 
 
 @app.command("evaluate")
 def evaluate_model(
     directory: ExportArgument,
-    data_file: Annotated[Path, typer.Argument(help="Labelled examples: JSON Lines, CSV or Parquet.")],
+    data_file: Annotated[Path, typer.Argument(help="Examples, in any format that a node reads.")],
     dialect: DialectOption = "auto",
 ) -> None:
-    """Print the accuracy on each task of a data file, as JSON."""
+    """Print the metric of each task in a data file, as JSON."""
     from guildhall.models.prediction import Predictor
 
-    typer.echo(msgspec.json.encode(Predictor(directory).measure_accuracy(data_file, dialect)))
+    typer.echo(msgspec.json.encode(Predictor(directory).measure_metrics(data_file, dialect)))

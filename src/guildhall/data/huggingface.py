@@ -50,6 +50,9 @@ class HuggingFaceTokenizer:
             "factory='huggingface' with the option mask_token_index"
         )
 
+    def decode_token(self, token: int) -> str:
+        return str(self._tokenizer.decode([token], skip_special_tokens=False))
+
     def encode_text(self, text: str) -> list[int]:
         prefix, tokens, suffix = self._tokenize_text(text)
         return prefix + tokens[: self._max_text_length] + suffix

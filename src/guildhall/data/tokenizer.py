@@ -28,6 +28,9 @@ class Tokenizer(Protocol):
     def get_mask_token(self) -> int:
         """Raises InvalidInputError if the tokenizer has none."""
 
+    def decode_token(self, token: int) -> str | None:
+        """Return None if tokens have no text."""
+
     def encode_text(self, text: str) -> list[int]:
         """Return at most sequence_length tokens, and at least one unless text is blank."""
 
@@ -68,6 +71,9 @@ class HashingTokenizer:
 
     def get_mask_token(self) -> int:
         return 0
+
+    def decode_token(self, token: int) -> None:
+        return None
 
     def encode_text(self, text: str) -> list[int]:
         return self._hash_words(self._find_words(text)[: self._sequence_length])

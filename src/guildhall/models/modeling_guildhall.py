@@ -7,11 +7,13 @@ from typing import Any, ClassVar
 
 from torch import Tensor, nn
 from transformers import AutoConfig, AutoModel, PreTrainedConfig, PreTrainedModel
-from transformers.modeling_outputs import SequenceClassifierOutput
+from transformers.loss.loss_utils import ForSequenceClassificationLoss, ForTokenClassification
+from transformers.modeling_outputs import SequenceClassifierOutput, TokenClassifierOutput
 from transformers.utils import can_return_tuple
 
 # The query and value projections of architectures for which PEFT has no default. Wqkv also has the keys.
 QUERY_AND_VALUE_NAMES = ["query", "value", "q_lin", "v_lin", "q", "v", "q_proj", "v_proj", "Wqkv"]
+PROBLEM_TYPES = {"multi-label": "multi_label_classification", "pair-regression": "regression"}
 
 # PEFT looks up its default target_modules by model_type. An export also loads without PEFT.
 try:
@@ -44,7 +46,7 @@ class GuildhallConfig(PreTrainedConfig):  # type: ignore[misc]
         task_name: str | None = None,
         **kwargs: Any,
     ) -> None:
-        """tasks has each task's name and labels, in the order of the trunk's logits."""
+        """tasks has each task's name and labels, in the order of the trunk's logits, and any kind."""
         self.encoder_config = AutoConfig.for_model(**encoder_config) if encoder_config else None
         self.trunk_width = trunk_width
         self.tasks = tasks or []
@@ -55,15 +57,23 @@ class GuildhallConfig(PreTrainedConfig):  # type: ignore[misc]
         return self.encoder_config or self
 
 
-class GuildhallForSequenceClassification(PreTrainedModel):  # type: ignore[misc]
-    """Returns the logits of the task config.task_name, which may be None if the model has one task."""
-
+class GuildhallPreTrainedModel(PreTrainedModel):  # type: ignore[misc]
     config_class = GuildhallConfig
     supports_gradient_checkpointing = True
     # The loss is a mean over one batch, so Trainer must scale it for gradient accumulation.
     accepts_loss_kwargs = False
     # The encoder refuses an attention implementation that it lacks.
     _supports_sdpa = _supports_flash_attn = True
+
+    def get_input_embeddings(self) -> Any:
+        return self.encoder.get_input_embeddings()
+
+    def set_input_embeddings(self, embeddings: nn.Module) -> None:
+        self.encoder.set_input_embeddings(embeddings)
+
+
+class GuildhallForSequenceClassification(GuildhallPreTrainedModel):
+    """Returns the logits of the task config.task_name, which may be None if the model has one task."""
 
     def __init__(self, config: GuildhallConfig) -> None:
         super().__init__(config)
@@ -73,7 +83,10 @@ class GuildhallForSequenceClassification(PreTrainedModel):  # type: ignore[misc]
             raise ValueError(f"{task_name=} is not in {names}; pass one as from_pretrained's task_name")
         logit_tasks = [task["name"] for task in config.tasks for _ in task["labels"]]
         self._logit_indexes = [index for index, name in enumerate(logit_tasks) if name == task_name]
-        labels = config.tasks[names.index(task_name)]["labels"]
+        task = config.tasks[names.index(task_name)]
+        labels, self._score_range = task["labels"], task.get("score_range")
+        # A pipeline chooses its activation function by this.
+        config.problem_type = PROBLEM_TYPES.get(task.get("kind", ""))
         config.id2label = dict(enumerate(labels))
         config.label2id = {label: index for index, label in enumerate(labels)}
         self.encoder = AutoModel.from_config(config.encoder_config)
@@ -82,21 +95,19 @@ class GuildhallForSequenceClassification(PreTrainedModel):  # type: ignore[misc]
         self.classifier = create_trunk(self.encoder.config.hidden_size, config.trunk_width, len(logit_tasks))
         self.post_init()
 
-    def get_input_embeddings(self) -> Any:
-        return self.encoder.get_input_embeddings()
-
-    def set_input_embeddings(self, embeddings: nn.Module) -> None:
-        self.encoder.set_input_embeddings(embeddings)
-
     @can_return_tuple  # type: ignore[untyped-decorator]
     def forward(
         self,
         input_ids: Tensor | None = None,
         attention_mask: Tensor | None = None,
         labels: Tensor | None = None,
+        token_type_ids: Tensor | None = None,
         **encoder_arguments: Any,
     ) -> SequenceClassifierOutput:
-        """labels has one index of config.id2label per sample. The loss is their mean cross-entropy."""
+        """labels and the loss are those of a stock classifier with config.problem_type."""
+        # Trainer drops the columns that the signature does not name, and not every encoder takes this one.
+        if token_type_ids is not None:
+            encoder_arguments["token_type_ids"] = token_type_ids
         outputs = self.encoder(
             input_ids=input_ids, attention_mask=attention_mask, return_dict=True, **encoder_arguments
         )
@@ -106,9 +117,40 @@ class GuildhallForSequenceClassification(PreTrainedModel):  # type: ignore[misc]
         )
         pooled_states = (states * mask.unsqueeze(2)).sum(1) / mask.sum(1, keepdim=True)
         logits = self.classifier(pooled_states)[:, self._logit_indexes]
+        if self._score_range:
+            low, high = self._score_range
+            logits = low + (high - low) * logits.sigmoid()
         return SequenceClassifierOutput(
-            loss=None if labels is None else nn.functional.cross_entropy(logits.float(), labels.view(-1)),
+            loss=None
+            if labels is None
+            else ForSequenceClassificationLoss(labels, logits.float(), self.config),
             logits=logits,
             hidden_states=outputs.get("hidden_states"),
             attentions=outputs.get("attentions"),
         )
+
+
+class GuildhallForTokenClassification(GuildhallPreTrainedModel):
+    """For an architecture whose own class has another head than one linear layer, such as ModernBERT."""
+
+    def __init__(self, config: GuildhallConfig) -> None:
+        super().__init__(config)
+        self.encoder = AutoModel.from_config(config.encoder_config)
+        self.encoder.pooler = None
+        self.classifier = nn.Linear(self.encoder.config.hidden_size, config.num_labels)
+        self.post_init()
+
+    @can_return_tuple  # type: ignore[untyped-decorator]
+    def forward(
+        self,
+        input_ids: Tensor | None = None,
+        attention_mask: Tensor | None = None,
+        labels: Tensor | None = None,
+        **encoder_arguments: Any,
+    ) -> TokenClassifierOutput:
+        outputs = self.encoder(
+            input_ids=input_ids, attention_mask=attention_mask, return_dict=True, **encoder_arguments
+        )
+        logits = self.classifier(outputs.last_hidden_state)
+        loss = None if labels is None else ForTokenClassification(logits, labels, self.config)
+        return TokenClassifierOutput(loss=loss, logits=logits)

@@ -1,20 +1,35 @@
 """The files with which transformers and PEFT load a model of the huggingface factory."""
 
+import copy
+import urllib.parse
 from pathlib import Path
+from typing import Any, cast
 
 import msgspec
 import peft
+import safetensors.torch
 import torch
 import transformers
+from torch import nn
 
-from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.manifest import ModelSpec, Task
 from guildhall.data.huggingface import parse_definition, read_definition
+from guildhall.data.kinds import list_kinds
+from guildhall.data.masking import get_mask_token
+from guildhall.data.pretrained_inputs import MODULES_FILE_NAME, POOLING_FLAGS, get_pooling
 from guildhall.formats.weights import Vector
 from guildhall.models.checkpoint import load_checkpoint
 from guildhall.models.flat import FlatModel
-from guildhall.models.huggingface import LoraOptions, create_adapter_config
-from guildhall.models.modeling_guildhall import GuildhallConfig, GuildhallForSequenceClassification
-from guildhall.models.options import parse_options
+from guildhall.models.huggingface import LoraOptions, PretrainedEncoder, create_adapter_config
+from guildhall.models.language_head import LanguageHead
+from guildhall.models.modeling_guildhall import (
+    GuildhallConfig,
+    GuildhallForSequenceClassification,
+    GuildhallForTokenClassification,
+    create_trunk,
+)
+from guildhall.models.options import parse_options, uses_masks
+from guildhall.models.task_heads import EmbeddingHead, TaskHeads
 
 ADAPTER_DIRECTORY_NAME = "adapter"
 
@@ -22,12 +37,13 @@ ADAPTER_DIRECTORY_NAME = "adapter"
 def write_transformers_files(directory: Path, model: FlatModel, weights: Vector) -> None:
     """Write the classifier with merged adapters, its tokenizer, and the unmerged adapters.
 
-    The adapters need a subdirectory, because transformers would load them instead of the classifier. A model
-    without labelled tasks has only its encoder written.
+    The adapters need a subdirectory, because transformers would load them instead of the classifier. So does
+    each task of another class. A model without classifier has only its encoder written.
     """
     spec = model.spec
     tensors = dict(zip(model.parameter_shapes, model.split_weights(torch.tensor(weights)), strict=True))
-    backbone = load_checkpoint(spec).backbone
+    checkpoint = load_checkpoint(spec)
+    backbone = checkpoint.backbone
     adapter_config = create_adapter_config(backbone, parse_options(spec, LoraOptions))
     adapter_config.task_type = peft.TaskType.FEATURE_EXTRACTION
     # PEFT records this name, which would otherwise be a path in this machine's cache.
@@ -38,14 +54,40 @@ def write_transformers_files(directory: Path, model: FlatModel, weights: Vector)
     _set_parameters(backbone, "encoder.backbone.", tensors)
     adapted.save_pretrained(directory / ADAPTER_DIRECTORY_NAME, save_embedding_layers=False)
 
-    exported = adapted.merge_and_unload()
-    if any(task.labels for task in spec.tasks):
-        exported = _create_classifier(spec, exported)
-        _set_parameters(
-            exported.classifier, "trunk.classifier." if spec.has_masked_task else "trunk.", tensors
-        )
+    encoder = adapted.merge_and_unload()
+    tokenizer = _create_tokenizer(spec, cast(PretrainedEncoder, model.module.encoder))
+    trunk = copy.deepcopy(model.module.trunk)
+    _set_parameters(trunk, "trunk.", tensors)
+    kinds = list_kinds(spec)
+    pooled_indexes = [index for index, kind in enumerate(kinds) if kind.head_type == "pooled"]
+    exported = encoder
+    if pooled_indexes:
+        if isinstance(trunk, TaskHeads):
+            layers = _merge_classifiers([cast(nn.Sequential, trunk.heads[index]) for index in pooled_indexes])
+        else:
+            layers = cast(nn.Sequential, trunk.classifier if spec.has_masked_task else trunk)
+        exported = _create_classifier([spec.tasks[index] for index in pooled_indexes], encoder, layers)
     exported.save_pretrained(directory)
-    _create_tokenizer(spec, backbone.config).save_pretrained(directory)
+    tokenizer.save_pretrained(directory)
+    for kind, head in zip(kinds, trunk.heads, strict=True) if isinstance(trunk, TaskHeads) else ():
+        task_directory = directory / get_task_directory_name(kind.task.name)
+        match kind.head_type:
+            case "pooled":
+                continue
+            case "token":
+                _create_tagger(kind.task, encoder, head).save_pretrained(task_directory)
+            case "embedding":
+                encoder.save_pretrained(task_directory)
+                _write_embedding_modules(task_directory, spec, cast(EmbeddingHead, head))
+            case "vocabulary":
+                language_model = cast(Any, checkpoint.language_model)
+                language_model.load_state_dict(cast(LanguageHead, head).model.state_dict(), strict=False)
+                language_model.save_pretrained(task_directory)
+        tokenizer.save_pretrained(task_directory)
+
+
+def get_task_directory_name(task_name: str) -> str:
+    return f"task-{urllib.parse.quote(task_name, safe='')}"
 
 
 def _set_parameters(module: torch.nn.Module, prefix: str, tensors: dict[str, torch.Tensor]) -> None:
@@ -54,35 +96,104 @@ def _set_parameters(module: torch.nn.Module, prefix: str, tensors: dict[str, tor
             module.get_parameter(name.removeprefix(prefix)).data.copy_(tensor)
 
 
+@torch.no_grad()
+def _merge_classifiers(heads: list[nn.Sequential]) -> nn.Sequential:
+    """Return one result of create_trunk whose outputs are those of all heads, which are such results too."""
+    norms, inputs, outputs = ([cast(Any, head[index]) for head in heads] for index in (0, 1, 3))
+    widths = (sum(layer.out_features for layer in layers) for layers in (inputs, outputs))
+    merged = cast(Any, create_trunk(inputs[0].in_features, *widths))
+    # The merged normalization has no gain and no bias, so each head's own move into its first layer.
+    merged[1].weight.copy_(torch.cat([x.weight * norm.weight for norm, x in zip(norms, inputs, strict=True)]))
+    merged[1].bias.copy_(torch.cat([x(norm.bias) for norm, x in zip(norms, inputs, strict=True)]))
+    merged[3].weight.copy_(torch.block_diag(*(layer.weight for layer in outputs)))  # type: ignore[no-untyped-call]
+    merged[3].bias.copy_(torch.cat([layer.bias for layer in outputs]))
+    return cast(nn.Sequential, merged)
+
+
 def _create_classifier(
-    spec: ModelSpec, encoder: transformers.PreTrainedModel
+    tasks: list[Task], encoder: transformers.PreTrainedModel, layers: nn.Sequential
 ) -> GuildhallForSequenceClassification:
     # Registration makes save_pretrained copy the classes' source file.
     GuildhallConfig.register_for_auto_class()
     GuildhallForSequenceClassification.register_for_auto_class("AutoModelForSequenceClassification")
-    tasks = [task for task in spec.tasks if task.labels]
     config = GuildhallConfig(
         encoder_config=encoder.config.to_dict(),
-        trunk_width=parse_options(spec, LoraOptions).trunk_width,
-        tasks=msgspec.to_builtins(tasks),
+        trunk_width=cast(nn.Linear, layers[1]).out_features,
+        tasks=[msgspec.to_builtins(task) | {"labels": task.labels or ("score",)} for task in tasks],
         task_name=tasks[0].name,
     )
     classifier = GuildhallForSequenceClassification(config)
-    classifier.encoder = encoder
+    classifier.encoder, classifier.classifier = encoder, layers
     # A stored default would silently classify for another task than the user means.
-    classifier.config.task_name = None
+    classifier.config.task_name = classifier.config.problem_type = None
     return classifier
 
 
-def _create_tokenizer(
-    spec: ModelSpec, config: transformers.PreTrainedConfig
-) -> transformers.PreTrainedTokenizerFast:
+def _create_tagger(
+    task: Task, encoder: transformers.PreTrainedModel, head: Any
+) -> transformers.PreTrainedModel:
+    """Return the architecture's own class if its head is one linear layer, and otherwise the generic one."""
+    config = copy.deepcopy(encoder.config)
+    tags = ["O", *(f"{prefix}-{label}" for label in task.labels for prefix in "BI")]
+    config.id2label, config.label2id = dict(enumerate(tags)), {tag: index for index, tag in enumerate(tags)}
+    tagger = None
+    if type(config) in transformers.MODEL_FOR_TOKEN_CLASSIFICATION_MAPPING:
+        tagger = transformers.AutoModelForTokenClassification.from_config(config)
+        prefix = tagger.base_model_prefix
+        names = [name for name, _ in tagger.named_parameters() if not name.startswith(f"{prefix}.")]
+        if names == ["classifier.weight", "classifier.bias"]:
+            setattr(tagger, prefix, encoder)
+            tagger.classifier = head
+            return tagger
+    GuildhallConfig.register_for_auto_class()
+    GuildhallForTokenClassification.register_for_auto_class("AutoModelForTokenClassification")
+    tagger = GuildhallForTokenClassification(
+        GuildhallConfig(encoder.config.to_dict(), id2label=config.id2label, label2id=config.label2id)
+    )
+    tagger.encoder, tagger.classifier = encoder, head
+    return tagger
+
+
+def _write_embedding_modules(directory: Path, spec: ModelSpec, head: EmbeddingHead) -> None:
+    """Write the layout that all versions of sentence-transformers read, which is not a dependency."""
+    width = len(head.gains)
+    paths = {"Transformer": "", "Pooling": "1_Pooling", "Dense": "2_Dense", "Normalize": "3_Normalize"}
+    documents = {
+        MODULES_FILE_NAME: [
+            {"idx": index, "name": str(index), "path": path, "type": f"sentence_transformers.models.{name}"}
+            for index, (name, path) in enumerate(paths.items())
+        ],
+        "sentence_bert_config.json": {"max_seq_length": spec.sequence_length},
+        "1_Pooling/config.json": {"word_embedding_dimension": width}
+        | {flag: pooling == get_pooling(spec) for flag, pooling in POOLING_FLAGS.items()},
+        "2_Dense/config.json": {
+            "in_features": width,
+            "out_features": width,
+            "bias": False,
+            "activation_function": "torch.nn.modules.linear.Identity",
+        },
+    }
+    for path in paths.values():
+        (directory / path).mkdir(exist_ok=True)
+    for path, document in documents.items():
+        (directory / path).write_bytes(msgspec.json.encode(document))
+    gains = head.gains.detach()
+    safetensors.torch.save_file({"linear.weight": gains.diag()}, directory / "2_Dense/model.safetensors")
+
+
+def _create_tokenizer(spec: ModelSpec, encoder: PretrainedEncoder) -> transformers.PreTrainedTokenizerFast:
     """Use only tokenizer.json, as training does; AutoTokenizer also applies the settings of other files."""
-    tokenizer = parse_definition(read_definition(spec.tokenizer, spec.revision or None))
+    tokenizer, config = (
+        parse_definition(read_definition(spec.tokenizer, spec.revision or None)),
+        encoder.backbone.config,
+    )
     pad_token_id = getattr(config, "eos_token_id", 0) if config.pad_token_id is None else config.pad_token_id
+    type_names = [] if encoder.separator_token is None else ["token_type_ids"]
+    has_mask = spec.has_task_heads and uses_masks(spec)
     return transformers.PreTrainedTokenizerFast(
         tokenizer_object=tokenizer,
         pad_token=tokenizer.id_to_token(pad_token_id),
+        mask_token=tokenizer.id_to_token(get_mask_token(spec)) if has_mask else None,
         model_max_length=spec.sequence_length,
-        model_input_names=["input_ids", "attention_mask"],
+        model_input_names=["input_ids", *type_names, "attention_mask"],
     )

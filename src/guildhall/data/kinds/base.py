@@ -6,15 +6,18 @@ what the head should predict. The backend derives the loss, its gradient and its
 API servers and indexing processes load these modules, so none of them may import PyTorch.
 """
 
+import itertools
 from abc import ABC, abstractmethod
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Any, Literal, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.manifest import ModelSpec, Task
 from guildhall.data.batch import Batch, Indexes, IntArray
+from guildhall.data.documents import Document, Sample
 from guildhall.data.readers.base import ExampleReader
 from guildhall.errors import InvalidInputError
 
@@ -45,6 +48,18 @@ class Readout:
     weight: float = 1.0
 
 
+class Inference(Protocol):
+    """Runs one task of a trained model."""
+
+    reader: ExampleReader
+
+    def run_readout(self, readout: Readout) -> NDArray[Any]:
+        """Return the outputs of the task's head."""
+
+    def create_batches(self, samples: Iterable[Sample]) -> Iterator[Batch]:
+        """Keeps the order of samples, and bounds the memory of a pass."""
+
+
 class TaskKind(ABC):
     """One task of one model. Each method receives only samples of that task."""
 
@@ -55,6 +70,10 @@ class TaskKind(ABC):
     min_label_count: int | None = None
     # The optional fields of Task that the kind reads.
     option_names: tuple[str, ...] = ()
+    # The key of measure_metric's result in the output of `model evaluate`, which omits a kind without one.
+    metric_name = ""
+    # Whether a prediction needs Document.text_pair.
+    reads_text_pair = False
     # If a visit's loss compares samples with each other, it does so within groups of at most this many.
     visit_group_size: int | None = None
 
@@ -107,6 +126,33 @@ class TaskKind(ABC):
     def create_synthetic_samples(self, samples: Batch, is_cue: NDArray[np.bool_]) -> Batch:
         """Derive learnable targets from synthetic classes, which are in samples.labels, and their tokens."""
         return samples
+
+    def predict_documents(self, documents: Sequence[Document], inference: Inference) -> Sequence[object]:
+        """Return what `model predict` prints for each document, as JSON. It must ignore their targets."""
+        raise InvalidInputError(f"task={self.task.name!r} is for unlabelled text and has no labels")
+
+    def measure_metric(self, documents: Sequence[Document], inference: Inference) -> float:
+        raise NotImplementedError
+
+    def average_probabilities(
+        self, documents: Sequence[Document], inference: Inference
+    ) -> NDArray[np.float64]:
+        """For a pooled head, return the mean over each document's samples: [document, prediction, class]."""
+        # This module must load without PyTorch.
+        import torch
+
+        reader, parts = inference.reader, []
+        sample_lists = [
+            [sample for passage in reader.split_document(each) for sample in reader.encode_passage(passage)]
+            for each in documents
+        ]
+        for batch in inference.create_batches(itertools.chain.from_iterable(sample_lists)):
+            readout = self.create_readout(batch, None)
+            logits = self.compute_logits(torch.from_numpy(inference.run_readout(readout)).double(), readout)
+            parts.append(logits.softmax(1).view(len(batch), -1, logits.shape[1]).numpy())
+        counts = np.array(list(map(len, sample_lists)))
+        sums = np.add.reduceat(np.concatenate(parts), counts.cumsum() - counts)
+        return np.asarray(sums / counts[:, None, None])
 
 
 class BinaryKind(TaskKind):

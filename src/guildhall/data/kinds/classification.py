@@ -1,16 +1,25 @@
 """One label for a text, or for a pair of texts in one sequence. Batch.labels has its index."""
 
+from collections.abc import Sequence
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 
 from guildhall.data.batch import Batch
-from guildhall.data.kinds.base import Readout, TaskKind
+from guildhall.data.documents import Document
+from guildhall.data.kinds.base import Inference, Readout, TaskKind
 from guildhall.data.readers.labels import LabelReader
 from guildhall.data.readers.pairs import PairLabelReader
 
 
+class Prediction(msgspec.Struct, frozen=True):
+    label: str
+    probabilities: dict[str, float]
+
+
 class Classification(TaskKind):
+    metric_name = "accuracy"
     reader_type = LabelReader
     min_label_count = 2
 
@@ -22,6 +31,20 @@ class Classification(TaskKind):
             samples, labels=generator.integers(len(self.task.labels), size=len(samples), dtype=np.int32)
         )
 
+    def predict_documents(self, documents: Sequence[Document], inference: Inference) -> list[Prediction]:
+        labels = self.task.labels
+        return [
+            Prediction(labels[row.argmax()], dict(zip(labels, row.tolist(), strict=True)))
+            for row in self.average_probabilities(documents, inference)[:, 0]
+        ]
+
+    def measure_metric(self, documents: Sequence[Document], inference: Inference) -> float:
+        from guildhall.data.kinds import metrics
+
+        predicted_labels = self.average_probabilities(documents, inference)[:, 0].argmax(1)
+        return metrics.measure_accuracy(predicted_labels, [each.label_index for each in documents])
+
 
 class PairClassification(Classification):
+    reads_text_pair = True
     reader_type = PairLabelReader

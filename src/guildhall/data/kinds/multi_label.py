@@ -1,17 +1,27 @@
 """Any number of labels for a text. Column i of Batch.targets is 1 if the text has label i, and 0 if not."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.data.batch import Batch, IntArray
-from guildhall.data.kinds.base import BinaryKind, Readout
+from guildhall.data.documents import Document
+from guildhall.data.kinds.base import BinaryKind, Inference, Readout
 from guildhall.data.readers.labels import LabelSetReader
 
 
+class LabelSetPrediction(msgspec.Struct, frozen=True):
+    # Those with a probability above one half.
+    labels: list[str]
+    probabilities: dict[str, float]
+
+
 class MultiLabel(BinaryKind):
+    metric_name = "micro_f1"
     reader_type = LabelSetReader
     min_label_count = 1
 
@@ -37,6 +47,21 @@ class MultiLabel(BinaryKind):
         labels, indexes = samples.labels[:, None], np.arange(len(self.task.labels))
         flags = (indexes == labels) | (indexes == labels - labels % 2)
         return replace(samples, labels=np.zeros_like(samples.labels), targets=flags.astype(np.int32))
+
+    def predict_documents(
+        self, documents: Sequence[Document], inference: Inference
+    ) -> list[LabelSetPrediction]:
+        rows = self.average_probabilities(documents, inference)[:, :, 1].tolist()
+        tables = (dict(zip(self.task.labels, row, strict=True)) for row in rows)
+        return [
+            LabelSetPrediction([label for label in table if table[label] > 0.5], table) for table in tables
+        ]
+
+    def measure_metric(self, documents: Sequence[Document], inference: Inference) -> float:
+        from guildhall.data.kinds import metrics
+
+        is_predicted = self.average_probabilities(documents, inference).argmax(2)
+        return metrics.measure_micro_f1(is_predicted, list(map(inference.reader.list_targets, documents)))
 
     def _get_flags(self, samples: Batch) -> IntArray:
         return samples.targets[:, : len(self.task.labels)]

@@ -5,14 +5,18 @@ second text, and then the negatives. Only a completed set has those, which makes
 of one sample. In a visit, the negatives are the texts of the visit's other pairs.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.data.batch import NO_TARGET, Batch, Indexes, IntArray
-from guildhall.data.kinds.base import Readout, TaskKind
+from guildhall.data.documents import Document, Sample
+from guildhall.data.kinds.base import Inference, Readout, TaskKind
+from guildhall.data.pretrained_inputs import get_pooling
 from guildhall.data.readers.pairs import TranslationReader
 from guildhall.errors import InvalidInputError
 
@@ -35,7 +39,13 @@ class PairReadout(Readout):
     is_excluded: NDArray[np.bool_] = field(kw_only=True)
 
 
+class EmbeddingPrediction(msgspec.Struct, frozen=True):
+    # Has norm 1.
+    embedding: list[float]
+
+
 class PairEmbedding(TaskKind):
+    metric_name = "retrieval_accuracy"
     reader_type = TranslationReader
     head_type = "embedding"
     option_names = ("languages",)
@@ -82,8 +92,7 @@ class PairEmbedding(TaskKind):
         if visit_seed is None:
             candidates = count + np.arange(count * texts.shape[1]).reshape(count, -1)
             return PairReadout(
-                _append_texts(samples, texts.reshape(-1, texts.shape[2])),
-                None,
+                *self._pool_texts(_append_texts(samples, texts.reshape(-1, texts.shape[2]))),
                 rows,
                 np.zeros(count, np.int64),
                 candidates=candidates,
@@ -95,8 +104,7 @@ class PairEmbedding(TaskKind):
         np.fill_diagonal(is_repeat, False)
         # Each text of a pair predicts the other.
         return PairReadout(
-            _append_texts(samples, texts[:, 0]),
-            None,
+            *self._pool_texts(_append_texts(samples, texts[:, 0])),
             np.tile(rows, 2),
             np.tile(rows, 2),
             0.5,
@@ -119,6 +127,40 @@ class PairEmbedding(TaskKind):
         tokens = (samples.tokens + shifts) % self.spec.vocabulary_size
         targets = np.where(samples.create_mask(), tokens, NO_TARGET)
         return replace(samples, labels=np.zeros_like(samples.labels), targets=targets)
+
+    def predict_documents(
+        self, documents: Sequence[Document], inference: Inference
+    ) -> list[EmbeddingPrediction]:
+        embeddings = self._embed_texts([each.text for each in documents], inference)
+        return list(map(EmbeddingPrediction, embeddings.tolist()))
+
+    def measure_metric(self, documents: Sequence[Document], inference: Inference) -> float:
+        from guildhall.data.kinds import metrics
+
+        texts, keys = np.unique(np.array([each.text_pair for each in documents], object), return_inverse=True)
+        queries = self._embed_texts([each.text for each in documents], inference)
+        return metrics.measure_retrieval_accuracy(
+            queries, self._embed_texts(texts.tolist(), inference)[keys], keys
+        )
+
+    def _embed_texts(self, texts: list[str], inference: Inference) -> NDArray[np.float64]:
+        """A long text gets the mean direction of its parts."""
+        part_lists = list(map(inference.reader.tokenizer.split_text, texts))
+        samples = (Sample(part, inference.reader.task_index, 0) for parts in part_lists for part in parts)
+        outputs = [
+            inference.run_readout(Readout(*self._pool_texts(batch), np.arange(len(batch)), batch.labels))
+            for batch in inference.create_batches(samples)
+        ]
+        counts = np.array(list(map(len, part_lists)))
+        sums = np.add.reduceat(np.concatenate(outputs, dtype=np.float64), counts.cumsum() - counts)
+        return np.asarray(sums / np.linalg.norm(sums, axis=1, keepdims=True))
+
+    def _pool_texts(self, sequences: Batch) -> tuple[Batch, NDArray[np.bool_] | None]:
+        """Return Readout.sequences and Readout.is_read for the pretrained model's pooling."""
+        if (pooling := get_pooling(self.spec)) == "mean":
+            return sequences, None
+        positions = sequences.lengths - 1 if pooling == "lasttoken" else np.zeros_like(sequences.lengths)
+        return sequences, np.arange(sequences.tokens.shape[1]) == positions[:, None]
 
     def _get_texts(self, samples: Batch) -> IntArray:
         return samples.targets[:, : self.get_target_width()].reshape(len(samples), 1 + NEGATIVE_COUNT, -1)

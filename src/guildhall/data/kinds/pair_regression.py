@@ -5,13 +5,16 @@ that position as a probability, so the loss does not depend on the score's unit.
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.data.batch import Batch
-from guildhall.data.kinds.base import BinaryKind, Readout
+from guildhall.data.documents import Document
+from guildhall.data.kinds.base import BinaryKind, Inference, Readout
 from guildhall.data.readers.pairs import SCORE_STEPS, PairScoreReader
 from guildhall.errors import InvalidInputError
 
@@ -19,7 +22,13 @@ from guildhall.errors import InvalidInputError
 LOSS_WEIGHT = 4.0
 
 
+class ScorePrediction(msgspec.Struct, frozen=True):
+    score: float
+
+
 class PairRegression(BinaryKind):
+    metric_name = "pearson"
+    reads_text_pair = True
     reader_type = PairScoreReader
     option_names = ("score_range",)
 
@@ -54,3 +63,13 @@ class PairRegression(BinaryKind):
     def create_synthetic_samples(self, samples: Batch, is_cue: NDArray[np.bool_]) -> Batch:
         targets = SCORE_STEPS // (1 + samples.labels[:, None]) ** 2
         return replace(samples, labels=np.zeros_like(samples.labels), targets=targets)
+
+    def predict_documents(self, documents: Sequence[Document], inference: Inference) -> list[ScorePrediction]:
+        scores = self.average_probabilities(documents, inference)[:, 0] @ np.array(self.task.score_range)
+        return list(map(ScorePrediction, scores.tolist()))
+
+    def measure_metric(self, documents: Sequence[Document], inference: Inference) -> float:
+        from guildhall.data.kinds import metrics
+
+        scores = [each.score for each in self.predict_documents(documents, inference)]
+        return metrics.measure_pearson(scores, [each.score for each in documents])

@@ -5,20 +5,37 @@ i, and 2 + 2 * i inside it. Special tokens, and tokens that continue a word, hav
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import replace
+from typing import cast
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.data.batch import NO_TARGET, Batch, IntArray
-from guildhall.data.kinds.base import TARGETS_PER_LABEL, Readout, TaskKind
+from guildhall.data.documents import Document
+from guildhall.data.kinds.base import TARGETS_PER_LABEL, Inference, Readout, TaskKind
 from guildhall.data.readers.entities import EntityReader
 
 # A new head predicts that this fraction of words is outside any entity.
 INITIAL_OUTSIDE_PROBABILITY = 0.85
 
 
+class Entity(msgspec.Struct, frozen=True):
+    # In code points.
+    start: int
+    end: int
+    label: str
+    text: str
+
+
+class EntityPrediction(msgspec.Struct, frozen=True):
+    entities: list[Entity]
+
+
 class TokenTagging(TaskKind):
+    metric_name = "entity_f1"
     reader_type = EntityReader
     head_type = "token"
     min_label_count = 1
@@ -53,6 +70,48 @@ class TokenTagging(TaskKind):
     def create_synthetic_samples(self, samples: Batch, is_cue: NDArray[np.bool_]) -> Batch:
         tags = np.where(samples.create_mask(), is_cue * (1 + 2 * samples.labels[:, None]), NO_TARGET)
         return replace(samples, labels=np.zeros_like(samples.labels), targets=tags)
+
+    def predict_documents(
+        self, documents: Sequence[Document], inference: Inference
+    ) -> list[EntityPrediction]:
+        reader = cast(EntityReader, inference.reader)
+        samples, word_lists = [], []
+        for text in (each.text for each in documents):
+            offset, words = 0, []
+            for passage in reader.split_document(Document(text.strip(), reader.task_index)):
+                offset = text.index(passage.text, offset)
+                for window in reader.list_windows(passage):
+                    samples.append(window.sample)
+                    words += [(offset + start, offset + end) for _, start, end in window.words]
+                offset += len(passage.text)
+            word_lists.append(words)
+        readouts = (self.create_readout(batch, None) for batch in inference.create_batches(samples))
+        tags = (tag for readout in readouts for tag in inference.run_readout(readout).argmax(1).tolist())
+        return [
+            self._join_words(document.text, [(*word, next(tags)) for word in words])
+            for document, words in zip(documents, word_lists, strict=True)
+        ]
+
+    def measure_metric(self, documents: Sequence[Document], inference: Inference) -> float:
+        from guildhall.data.kinds import metrics
+
+        predictions = self.predict_documents(documents, inference)
+        return metrics.measure_entity_f1(
+            [[(x.start, x.end, x.label) for x in each.entities] for each in predictions],
+            [inference.reader.create_example(each).spans or () for each in documents],
+        )
+
+    def _join_words(self, text: str, words: list[tuple[int, int, int]]) -> EntityPrediction:
+        """words has each start, end and tag. As in CoNLL's evaluation, an inner tag can start an entity."""
+        entities: list[Entity] = []
+        continuing_tag = None
+        for start, end, tag in words:
+            if tag == continuing_tag:
+                start = entities.pop().start
+            if tag:
+                entities.append(Entity(start, end, self.task.labels[(tag - 1) // 2], text[start:end]))
+            continuing_tag = tag + tag % 2 if tag else None
+        return EntityPrediction(entities)
 
     def _get_tags(self, samples: Batch) -> IntArray:
         return samples.targets[:, : self.spec.sequence_length]

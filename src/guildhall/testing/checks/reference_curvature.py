@@ -29,6 +29,10 @@ class Classifier(Protocol):
 
     def compute_gradient(self, weights: Vector64, batch: Batch, sample_weights: Vector64) -> Vector64: ...
 
+    def draw_head_direction(
+        self, weights: Vector64, batch: Batch, variances: Vector64, seed: int
+    ) -> Vector64 | None: ...
+
 
 class ProtectedScoring:
     """sample_weights and gradient are those of the step's validation loss at weights."""
@@ -79,6 +83,8 @@ class ProtectedScoring:
         rows = np.array([draw_index(row_chances) for _ in range(SAMPLES_PER_DIRECTION)])
         batch = self._samples[rows]
         variances = self._sample_weights[rows] / row_chances[rows] / len(rows)
+        if (direction := self._model.draw_head_direction(self._weights, batch, variances, seed)) is not None:
+            return direction
         for row, probabilities in enumerate(self._model.compute_probabilities(self._weights, batch)):
             chances = probabilities * (1 - probabilities) + np.finfo(np.float64).tiny
             chances /= chances.sum()
