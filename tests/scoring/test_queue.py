@@ -18,6 +18,7 @@ import torch
 from guildhall.dataplane.arena import Arena, ExpiredHandleError
 from guildhall.errors import GuildhallError, InvalidInputError
 from guildhall.models.flat import _FORWARD_LOCK
+from guildhall.scoring import speeds
 from guildhall.scoring.pipes import Priority, open_job_pipes
 from guildhall.scoring.queue import ScoringQueue
 from guildhall.scoring.supervisor import supervise_scorers
@@ -37,7 +38,9 @@ async def start_queue(directory, scorer_count=2, runner=None):
     queue = ScoringQueue(Arena(), pipes)
     tasks = asyncio.gather(
         queue.run(),
-        supervise_scorers(None, pipes, scorer_count, runner or ComputationRunner(), lambda _: None),
+        supervise_scorers(
+            None, pipes, directory / "model", scorer_count, runner or ComputationRunner(), lambda _: None
+        ),
     )
     try:
         async with asyncio.timeout(TIMEOUT_SECONDS):
@@ -106,6 +109,29 @@ def spin_in_background(_):
     while "IS_BACKGROUND" in os.environ:
         pass
     return "result"
+
+
+def compute_or_sleep(_, sleeping_pid):
+    end_time = time.monotonic() + 0.05
+    while time.monotonic() < end_time:
+        if os.getpid() == sleeping_pid:
+            time.sleep(0.05)
+
+
+@run_async
+async def test_slow_scorer_leaves_the_jobs_to_the_others(tmp_path, monkeypatch):
+    monkeypatch.setattr(speeds, "PAUSE_SECONDS", TIMEOUT_SECONDS)
+    monkeypatch.setattr(speeds.logger, "warning", lambda *_: (tmp_path / "paused").touch())
+    async with start_queue(tmp_path, scorer_count=4) as queue:
+        slow_pid = await queue.run_job(Priority.NORMAL, get_pid)
+        while not (tmp_path / "paused").exists():
+            await asyncio.gather(
+                *(queue.run_job(Priority.NORMAL, compute_or_sleep, slow_pid) for _ in range(4))
+            )
+
+        assert slow_pid not in await asyncio.gather(
+            *(queue.run_job(Priority.NORMAL, get_pid) for _ in range(200))
+        )
 
 
 @run_async

@@ -6,6 +6,7 @@ import os
 import pickle
 import select
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 from typing import Any
 
 from guildhall.backends.periodic_check import defer_checks
@@ -15,6 +16,7 @@ from guildhall.errors import GuildhallError, InvalidInputError, UndefinedLossErr
 from guildhall.formats.wire.peer_messages import SharedDescriptor
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.pipes import JOB_RECORD, REPLY_HEADER, Job, Reply, decode_job_record
+from guildhall.scoring.speeds import SpeedMonitor, open_speed_table
 from guildhall.system.child_processes import detach_from_parent
 from guildhall.system.limits import is_limit_error
 from guildhall.system.runtime import exit_with_parent
@@ -39,7 +41,12 @@ def create_relayed_error(error: Exception) -> Exception:
 
 
 def run_scorer(
-    model: FlatModel, job_pipes: Sequence[int], is_background: bool, parent_pid: int, warm_up: WarmUp
+    model: FlatModel,
+    job_pipes: Sequence[int],
+    path_prefix: Path,
+    is_background: bool,
+    parent_pid: int,
+    warm_up: WarmUp,
 ) -> None:
     """Serve job_pipes, the first of which has the highest priority, until the parent exits."""
     exit_with_parent(parent_pid)
@@ -53,11 +60,13 @@ def run_scorer(
     if not is_background:
         warm_up(model)
     scorer = _Scorer(model)
+    monitor = SpeedMonitor(open_speed_table(path_prefix.with_suffix(f".speeds-{int(is_background)}")))
     for record in _read_records(job_pipes):
         # A check of the compiled programs takes as long as a probe, so it follows the reply.
         # An expired job was cancelled, or another scorer has answered it.
-        with defer_checks(), contextlib.suppress(ExpiredHandleError):
+        with monitor.measure_job(), defer_checks(), contextlib.suppress(ExpiredHandleError):
             scorer.run_job(Shared(decode_job_record(record)))
+        monitor.pause_while_slow()
 
 
 class _Scorer:

@@ -6,6 +6,7 @@ import math
 import multiprocessing
 import os
 from collections.abc import Mapping
+from pathlib import Path
 
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.pipes import Priority
@@ -23,6 +24,7 @@ logger = logging.getLogger(__name__)
 async def supervise_scorers(
     model: FlatModel,
     job_pipes: Mapping[Priority, int],
+    path_prefix: Path,
     scorer_count: int,
     runner: ComputationRunner,
     warm_up: WarmUp,
@@ -30,11 +32,14 @@ async def supervise_scorers(
     """Run until cancelled. Half of the scorers, rounded up, have each scheduling priority.
 
     There are two kinds because a process cannot raise its own priority again.
-    runner must own the only other thread of this process that runs a model.
+    runner must own the only other thread of this process that runs a model. path_prefix is that of job_pipes.
     """
     kinds = [False, True] * math.ceil(scorer_count / 2)
     await asyncio.gather(
-        *(_supervise_scorer(model, job_pipes, is_background, runner, warm_up) for is_background in kinds)
+        *(
+            _supervise_scorer(model, job_pipes, path_prefix, is_background, runner, warm_up)
+            for is_background in kinds
+        )
     )
 
 
@@ -45,13 +50,15 @@ def list_background_pids() -> list[int | None]:
 async def _supervise_scorer(
     model: FlatModel,
     job_pipes: Mapping[Priority, int],
+    path_prefix: Path,
     is_background: bool,
     runner: ComputationRunner,
     warm_up: WarmUp,
 ) -> None:
     loop = asyncio.get_running_loop()
     priorities = [Priority.BACKGROUND] if is_background else [Priority.URGENT, Priority.NORMAL]
-    arguments = model, [job_pipes[priority] for priority in priorities], is_background, os.getpid(), warm_up
+    pipes = [job_pipes[priority] for priority in priorities]
+    arguments = model, pipes, path_prefix, is_background, os.getpid(), warm_up
     while True:
         process = multiprocessing.get_context("fork").Process(target=run_scorer, args=arguments, daemon=True)
         process.name = _BACKGROUND_NAME if is_background else "scorer"
