@@ -8,7 +8,7 @@ from decimal import Decimal
 
 from msgspec import Struct
 
-from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.manifest import Manifest, ModelSpec
 
 # One element per task of the manifest.
 TaskLosses = tuple[float, ...]
@@ -35,12 +35,26 @@ def compute_improvement(previous_losses: TaskLosses, losses: TaskLosses) -> floa
 
 
 def compute_untrained_losses(model: ModelSpec) -> TaskLosses:
-    """Return the losses of uniform predictions, or 0 for a kind whose loss depends on its samples.
+    """Return the losses of uniform predictions. Unlike math.log, Decimal.ln is equal on every platform.
 
-    Unlike math.log, Decimal.ln is equal on every platform.
+    For a task with its own head, the loss depends on the data, so this is a bound: a uniform prediction for
+    each token and each label.
     """
-    counts = [1 if task.needs_own_head else len(task.labels) or model.vocabulary_size for task in model.tasks]
-    return tuple(float(Decimal(count).ln()) for count in counts)
+    return tuple(
+        float(Decimal(model.vocabulary_size).ln() * (model.sequence_length + len(task.labels)))
+        if task.needs_own_head
+        else float(Decimal(len(task.labels) or model.vocabulary_size).ln())
+        for task in model.tasks
+    )
+
+
+def compute_first_losses(manifest: Manifest, version: int, losses: TaskLosses) -> TaskLosses:
+    """After a replacement of the samples or a model change, the first losses are already trained ones."""
+    is_untrained = version <= manifest.held_out_interval
+    rows = zip(manifest.model.tasks, losses, compute_untrained_losses(manifest.model), strict=True)
+    return tuple(
+        loss if is_untrained and task.needs_own_head else max(loss, bound) for task, loss, bound in rows
+    )
 
 
 class BestVersion(Struct, frozen=True):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting import events
 from guildhall.accounting.absences import Absences, advance_absences, advance_veto_runs, list_stopped_members
-from guildhall.accounting.best_version import BestVersion, compute_untrained_losses
+from guildhall.accounting.best_version import BestVersion, compute_first_losses
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.convergence import Convergence
 from guildhall.accounting.profiles import ExcludeTask, MaxSkillLoss
@@ -67,8 +67,7 @@ def advance_progress(
     if progress.best is None or progress.convergence is None:
         first_losses = losses
         if record.format_version >= 4:
-            # After a replacement of the samples or a model change, the first losses are already trained ones.
-            first_losses = tuple(map(max, losses, compute_untrained_losses(control.manifest.model)))
+            first_losses = compute_first_losses(control.manifest, version, losses)
         best = BestVersion(version, losses, first_losses)
         convergence = Convergence.create_initial(version, losses)
     else:

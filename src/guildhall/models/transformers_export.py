@@ -15,6 +15,7 @@ from torch import nn
 from guildhall.accounting.manifest import ModelSpec, Task
 from guildhall.data.huggingface import parse_definition, read_definition
 from guildhall.data.kinds import list_kinds
+from guildhall.data.kinds.base import TaskKind
 from guildhall.data.masking import get_mask_token
 from guildhall.data.pretrained_inputs import MODULES_FILE_NAME, POOLING_FLAGS, get_pooling
 from guildhall.formats.weights import Vector
@@ -75,7 +76,7 @@ def write_transformers_files(directory: Path, model: FlatModel, weights: Vector)
             case "pooled":
                 continue
             case "token":
-                _create_tagger(kind.task, encoder, head).save_pretrained(task_directory)
+                _create_tagger(kind, encoder, head).save_pretrained(task_directory)
             case "embedding":
                 encoder.save_pretrained(task_directory)
                 _write_embedding_modules(task_directory, spec, cast(EmbeddingHead, head))
@@ -130,11 +131,11 @@ def _create_classifier(
 
 
 def _create_tagger(
-    task: Task, encoder: transformers.PreTrainedModel, head: Any
+    kind: TaskKind, encoder: transformers.PreTrainedModel, head: Any
 ) -> transformers.PreTrainedModel:
     """Return the architecture's own class if its head is one linear layer, and otherwise the generic one."""
     config = copy.deepcopy(encoder.config)
-    tags = ["O", *(f"{prefix}-{label}" for label in task.labels for prefix in "BI")]
+    tags = kind.list_output_names()
     config.id2label, config.label2id = dict(enumerate(tags)), {tag: index for index, tag in enumerate(tags)}
     tagger = None
     if type(config) in transformers.MODEL_FOR_TOKEN_CLASSIFICATION_MAPPING:

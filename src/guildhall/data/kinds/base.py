@@ -10,7 +10,7 @@ import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, Literal, Protocol
+from typing import TYPE_CHECKING, Any, Literal, Protocol, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -96,6 +96,10 @@ class TaskKind(ABC):
         """Return the width of the head's output. None is the width of the encoder's states."""
         return len(self.task.labels)
 
+    def list_output_names(self) -> Sequence[object]:
+        """Identify each row of a trainable output layer, which follows its name over a model change."""
+        return self.task.labels
+
     def list_initial_biases(self) -> list[float] | None:
         """Return the biases of a new head's output layer, if uniform predictions are a poor start."""
         return None
@@ -122,6 +126,15 @@ class TaskKind(ABC):
     def randomize_targets(self, samples: Batch, generator: np.random.Generator) -> Batch | None:
         """Return samples with wrong targets for the label test, or None if the text is its own target."""
         return None
+
+    def carry_targets(self, samples: Batch, previous: Self) -> Batch | None:
+        """Convert the labels and targets that samples have for previous, or return None if one is lost."""
+        return samples
+
+    def map_outputs(self, previous: Self) -> IntArray:
+        """Return the index that each output of previous has here, or -1."""
+        indexes = {name: index for index, name in enumerate(self.list_output_names())}
+        return np.array([indexes.get(name, -1) for name in previous.list_output_names()], np.int32)
 
     def create_synthetic_samples(self, samples: Batch, is_cue: NDArray[np.bool_]) -> Batch:
         """Derive learnable targets from synthetic classes, which are in samples.labels, and their tokens."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import Self
 
 import msgspec
 import numpy as np
@@ -30,6 +31,10 @@ class Classification(TaskKind):
         return replace(
             samples, labels=generator.integers(len(self.task.labels), size=len(samples), dtype=np.int32)
         )
+
+    def carry_targets(self, samples: Batch, previous: Self) -> Batch | None:
+        labels = self.map_outputs(previous)[samples.labels]
+        return None if (labels < 0).any() else replace(samples, labels=labels)
 
     def predict_documents(self, documents: Sequence[Document], inference: Inference) -> list[Prediction]:
         labels = self.task.labels

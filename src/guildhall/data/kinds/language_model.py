@@ -3,6 +3,7 @@
 from abc import abstractmethod
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from typing import Self
 
 import msgspec
 import numpy as np
@@ -80,6 +81,9 @@ class MaskedLanguageModel(LanguageModel):
     def validate_task(self) -> None:
         super().validate_task()
         get_mask_token(self.spec)
+
+    def carry_targets(self, samples: Batch, previous: Self) -> Batch | None:
+        return samples if get_mask_token(self.spec) == get_mask_token(previous.spec) else None
 
     def create_readout(self, samples: Batch, visit_seed: int | None) -> Readout:
         """A stored sample always has the same masks. Each visit has others."""

@@ -1,5 +1,7 @@
 """One masked token per text. Batch.labels has that token; see data.masking."""
 
+from typing import Self
+
 import numpy as np
 
 from guildhall.data.batch import Batch
@@ -21,6 +23,9 @@ class MaskedToken(TaskKind):
 
     def count_outputs(self) -> int:
         return self.spec.vocabulary_size
+
+    def carry_targets(self, samples: Batch, previous: Self) -> Batch | None:
+        return samples if get_mask_token(self.spec) == get_mask_token(previous.spec) else None
 
     def create_readout(self, samples: Batch, visit_seed: int | None) -> Readout:
         is_mask = (samples.tokens == get_mask_token(self.spec)) & samples.create_mask()

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import Self
 
 import msgspec
 import numpy as np
@@ -47,6 +48,14 @@ class MultiLabel(BinaryKind):
         labels, indexes = samples.labels[:, None], np.arange(len(self.task.labels))
         flags = (indexes == labels) | (indexes == labels - labels % 2)
         return replace(samples, labels=np.zeros_like(samples.labels), targets=flags.astype(np.int32))
+
+    def carry_targets(self, samples: Batch, previous: Self) -> Batch | None:
+        rows, previous_labels = previous._get_flags(samples).nonzero()
+        if ((labels := self.map_outputs(previous)[previous_labels]) < 0).any():
+            return None
+        flags = np.zeros((len(samples), len(self.task.labels)), np.int32)
+        flags[rows, labels] = 1
+        return replace(samples, targets=flags)
 
     def predict_documents(
         self, documents: Sequence[Document], inference: Inference

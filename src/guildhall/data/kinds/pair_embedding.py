@@ -7,7 +7,7 @@ of one sample. In a visit, the negatives are the texts of the visit's other pair
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Self
 
 import msgspec
 import numpy as np
@@ -127,6 +127,14 @@ class PairEmbedding(TaskKind):
         tokens = (samples.tokens + shifts) % self.spec.vocabulary_size
         targets = np.where(samples.create_mask(), tokens, NO_TARGET)
         return replace(samples, labels=np.zeros_like(samples.labels), targets=targets)
+
+    def carry_targets(self, samples: Batch, previous: Self) -> Batch | None:
+        texts, length = previous._get_texts(samples), self.spec.sequence_length
+        if (texts[:, :, length:] != NO_TARGET).any():
+            return None
+        padding = (0, 0), (0, 0), (0, max(0, length - texts.shape[2]))
+        texts = np.pad(texts[:, :, :length], padding, constant_values=NO_TARGET)
+        return replace(samples, targets=texts.reshape(len(samples), -1))
 
     def predict_documents(
         self, documents: Sequence[Document], inference: Inference

@@ -7,6 +7,7 @@ that position as a probability, so the loss does not depend on the score's unit.
 import math
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import Self
 
 import msgspec
 import numpy as np
@@ -44,6 +45,9 @@ class PairRegression(BinaryKind):
     def count_outputs(self) -> int:
         return 1
 
+    def list_output_names(self) -> Sequence[object]:
+        return [self.task.score_range]
+
     def get_target_width(self) -> int:
         return 1
 
@@ -63,6 +67,9 @@ class PairRegression(BinaryKind):
     def create_synthetic_samples(self, samples: Batch, is_cue: NDArray[np.bool_]) -> Batch:
         targets = SCORE_STEPS // (1 + samples.labels[:, None]) ** 2
         return replace(samples, labels=np.zeros_like(samples.labels), targets=targets)
+
+    def carry_targets(self, samples: Batch, previous: Self) -> Batch | None:
+        return samples if self.task.score_range == previous.task.score_range else None
 
     def predict_documents(self, documents: Sequence[Document], inference: Inference) -> list[ScorePrediction]:
         scores = self.average_probabilities(documents, inference)[:, 0] @ np.array(self.task.score_range)

@@ -7,7 +7,7 @@ i, and 2 + 2 * i inside it. Special tokens, and tokens that continue a word, hav
 import math
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import cast
+from typing import Self, cast
 
 import msgspec
 import numpy as np
@@ -43,6 +43,9 @@ class TokenTagging(TaskKind):
     def count_outputs(self) -> int:
         return 1 + 2 * len(self.task.labels)
 
+    def list_output_names(self) -> Sequence[object]:
+        return ["O", *(f"{prefix}-{label}" for label in self.task.labels for prefix in "BI")]
+
     def list_initial_biases(self) -> list[float]:
         count = self.count_outputs() - 1
         odds = (1 - INITIAL_OUTSIDE_PROBABILITY) / INITIAL_OUTSIDE_PROBABILITY
@@ -70,6 +73,11 @@ class TokenTagging(TaskKind):
     def create_synthetic_samples(self, samples: Batch, is_cue: NDArray[np.bool_]) -> Batch:
         tags = np.where(samples.create_mask(), is_cue * (1 + 2 * samples.labels[:, None]), NO_TARGET)
         return replace(samples, labels=np.zeros_like(samples.labels), targets=tags)
+
+    def carry_targets(self, samples: Batch, previous: Self) -> Batch | None:
+        previous_tags = previous._get_tags(samples)[:, : self.spec.sequence_length]
+        tags = np.where(previous_tags == NO_TARGET, NO_TARGET, self.map_outputs(previous)[previous_tags])
+        return None if (tags[previous_tags != NO_TARGET] < 0).any() else replace(samples, targets=tags)
 
     def predict_documents(
         self, documents: Sequence[Document], inference: Inference
