@@ -118,3 +118,28 @@ async def test_drain_ends_and_records_unanswered_requests(tmp_path, monkeypatch)
     outcomes = list_outcomes(read_json_lines(tmp_path / "history", Operation))
     assert outcomes
     assert not any(outcome.is_final for outcome in outcomes)
+
+
+@run_async
+async def test_requests_avoid_a_server_for_as_long_as_it_is_silent(tmp_path, monkeypatch):
+    async def exchange_messages(_, operation, __):
+        servers.append(operation.server)
+        if operation.server == "https://paused":
+            await has_resumed.wait()
+        return replace(operation, status_code=200)
+
+    async def list_used_servers():
+        servers.clear()
+        for _ in range(4):
+            await session.send_request(Request("status", "alder"))
+        return list(servers)
+
+    servers, has_resumed, urls = [], asyncio.Event(), ("https://paused", "https://running")
+    monkeypatch.setattr(RecordingSession, "_exchange_messages", exchange_messages)
+    monkeypatch.setattr("guildhall.testing.recording.session.SERVER_EXCLUSION_SECONDS", 0)
+    admin = SimpleNamespace(api_urls=urls, token_files={}, ca_file=None, key_directories=())
+    async with asyncio.timeout(60), RecordingSession(admin, tmp_path / "history") as session:
+        assert (await list_used_servers()).count("https://paused") == 1
+        has_resumed.set()
+        await asyncio.sleep(0)
+        assert set(await list_used_servers()) == set(urls)

@@ -35,7 +35,8 @@ RECENT_ATTEMPT_COUNT = 31
 ATTEMPT_TIMEOUT_SECONDS = 15.0
 INITIAL_BACKOFF_SECONDS = 0.01
 MAX_BACKOFF_SECONDS = 1.0
-# After a failure or a hedge, new requests start at another server for this long.
+# After a failure or a hedge, new requests start at another server for this long. Like guildhall.client, they
+# also do not return to a server that stays silent.
 SERVER_EXCLUSION_SECONDS = 1.0
 MAX_CONNECTIONS_PER_SERVER = 96
 # A further open-loop read fails at once, which bounds the client's memory and its drain.
@@ -96,6 +97,8 @@ class RecordingSession:
         self._latencies = deque([0.0], maxlen=RECENT_ATTEMPT_COUNT)
         self._retry_budget = RetryBudget()
         self._failure_times = dict.fromkeys(admin.api_urls, 0.0)
+        # Those at which no attempt has ended since one of their attempts was hedged.
+        self._silent_servers: set[str] = set()
 
     async def __aenter__(self) -> Self:
         return self
@@ -171,16 +174,19 @@ class RecordingSession:
                     self._latencies.append(operation.response_time - operation.invocation_time)
                     return operation
             self._failure_times[server] = read_clock()
+            self._silent_servers.update(request.pending.values())
             if has_ended:
                 await asyncio.sleep(max(backoff_seconds, self._retry_budget.reserve_retry()))
                 backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
 
     def _order_servers(self, request_id: int) -> list[str]:
-        """Rotate the servers by request_id, and move those with a recent failure to the end."""
+        """Rotate the servers by request_id, and move silent ones and those with a recent failure last."""
         first_index = request_id % len(self._api_urls)
         cutoff_time = read_clock() - SERVER_EXCLUSION_SECONDS
         rotation = self._api_urls[first_index:] + self._api_urls[:first_index]
-        return sorted(rotation, key=lambda server: self._failure_times[server] > cutoff_time)
+        return sorted(
+            rotation, key=lambda each: (each in self._silent_servers, self._failure_times[each] > cutoff_time)
+        )
 
     async def _run_attempt(self, operation: Operation, headers: dict[str, str]) -> Operation:
         """Send and record operation, unless its request ends while it waits for a connection."""
@@ -193,6 +199,7 @@ class RecordingSession:
                 with contextlib.suppress(aiohttp.ClientError, OSError):
                     operation = await self._exchange_messages(operation, headers)
             finally:
+                self._silent_servers.discard(operation.server)
                 operation = self._record_operation(operation)
         return operation
 
