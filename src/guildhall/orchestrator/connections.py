@@ -74,6 +74,13 @@ class WorkerConnections:
     def close_connection(self, name: str, reason: str) -> None:
         self._connections[name].close(reason)
 
+    def close_silent_neighbors(self, name: str) -> None:
+        """If the host of a failed worker has failed, its other workers must not join the next epoch."""
+        workers = self.router.workers
+        for other, connection in self._connections.items():
+            if connection.is_overdue and name in workers and workers[other].host == workers[name].host:
+                connection.close(f"it is silent, and worker={name} of its host has failed")
+
     async def follow_workers(self) -> None:
         """Stay connected to the configuration's workers and pass it on to them, until cancelled."""
         has_changed = asyncio.Event()

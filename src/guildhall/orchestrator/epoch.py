@@ -122,6 +122,8 @@ class EpochRunner:
 
     def _wake_tasks(self) -> None:
         STEPS_IN_FLIGHT.set(self._pipeline.steps_in_flight)
+        for name in self.membership.failed_names:
+            self._connections.close_silent_neighbors(name)
         self._may_begin.set()
         self._may_commit.set()
 
