@@ -1,3 +1,4 @@
+import itertools
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -8,7 +9,8 @@ from guildhall.errors import PermissionDeniedError
 from guildhall.formats.wire.agent_messages import MESSAGE_VERSION, Hello, Route
 from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.transport.agent_handshake import receive_first_route
-from guildhall.worker.admission import AgentAdmission
+from guildhall.transport.tls import PeerIdentity
+from guildhall.worker.admission import MAX_REROUTED_AGENT_COUNT, AgentAdmission
 from guildhall.worker.core import ROUTE_EXPIRY_SECONDS
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from tests.support.coroutines import run_async
@@ -74,3 +76,25 @@ async def test_agent_refuses_a_worker_of_an_earlier_release():
     connection = Mock(receive_message=AsyncMock(return_value=Route(())))
     with pytest.raises(PermissionDeniedError, match=r"before 0\.5\.0: the operator must upgrade"):
         await receive_first_route(connection)
+
+
+def test_routes_that_keep_a_worker_are_sent_gradually_and_by_member():
+    workers = tuple(Endpoint(name=f"worker-{index}", host="localhost", port=1 + index) for index in range(4))
+    sessions, member_ids = SessionRegistry(), ["alder", "birch", "cedar", "maple"]
+    admission = AgentAdmission(sessions, workers, "digest", (), ())
+    admission.update_routes(dict.fromkeys(member_ids, ("worker-0", "worker-1")))
+    for index, member_id in itertools.product(range(MAX_REROUTED_AGENT_COUNT - 1), member_ids):
+        peer = PeerIdentity(f"node-{index}", "agent", member_id, "1")
+        list(sessions.add_session(AgentSession((member_id, index), peer, Mock())))
+
+    def list_members(sends):
+        return sorted(send.link[0] for send in sends)
+
+    routes = dict.fromkeys(member_ids, ("worker-0", "worker-2")) | {"maple": ("worker-2", "worker-3")}
+    node_count = MAX_REROUTED_AGENT_COUNT - 1
+    assert list_members(admission.update_routes(routes)) == node_count * ["maple"]
+    assert list_members(admission.send_delayed_routes()) == sorted(node_count * ["alder", "birch"])
+    sends = admission.send_delayed_routes()
+    assert list_members(sends) == node_count * ["cedar"]
+    assert sends[0].message == Route((workers[0], workers[2]))
+    assert admission.send_delayed_routes() == []

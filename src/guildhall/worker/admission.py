@@ -11,9 +11,12 @@ from guildhall.errors import IntegrityError
 from guildhall.formats.wire.agent_messages import MESSAGE_RELEASE, MESSAGE_VERSION, Hello, Route
 from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.models.code_identity import find_code_mismatch
-from guildhall.worker.actions import Reject, Send
+from guildhall.worker.actions import Link, Reject, Send
 from guildhall.worker.duplicates import DuplicateArbiter
 from guildhall.worker.sessions import AgentSession, SessionRegistry
+
+# Each of these agents may open a connection, whose handshake occupies a worker for a few milliseconds.
+MAX_REROUTED_AGENT_COUNT = 4
 
 
 class AgentAdmission:
@@ -34,6 +37,8 @@ class AgentAdmission:
         self.reference_output = reference_output
         self.precise_output = precise_output
         self._routes: dict[str, tuple[str, ...]] = {}
+        # By member_id, the sessions that have not been sent their current route.
+        self._outdated_sessions: dict[str, dict[Link, AgentSession]] = {}
 
     def verify_manifest(self, manifest: Manifest) -> None:
         """Raises IntegrityError unless the worker's model is the one that manifest requires."""
@@ -97,13 +102,31 @@ class AgentAdmission:
             for session in self._sessions.by_link.values()
         ]
 
-    def update_routes(self, routes: dict[str, tuple[str, ...]]) -> list[Send | Reject]:
+    def update_routes(self, routes: dict[str, tuple[str, ...]]) -> list[Send]:
+        """A route that keeps one of its workers is not urgent, so send_delayed_routes sends it."""
         previous_routes, self._routes = self._routes, routes
-        return [
-            Send(session.link, Route(self._list_route(session)))
-            for session in self._sessions.by_link.values()
-            if routes.get(session.peer.member_id) != previous_routes.get(session.peer.member_id)
-        ]
+        sends = []
+        for session in self._sessions.by_link.values():
+            member_id = session.peer.member_id
+            route, previous_route = routes.get(member_id, ()), previous_routes.get(member_id, ())
+            if route == previous_route:
+                continue
+            if set(route).intersection(previous_route):
+                self._outdated_sessions.setdefault(member_id, {})[session.link] = session
+            else:
+                sends.append(self._send_route(session))
+        return sends
+
+    def send_delayed_routes(self) -> list[Send]:
+        """A member's agents move together, because a worker with only some of them may have to skip it."""
+        sends: list[Send] = []
+        while self._outdated_sessions and len(sends) < MAX_REROUTED_AGENT_COUNT:
+            sessions = self._outdated_sessions.pop(next(iter(self._outdated_sessions)))
+            sends += map(self._send_route, sessions.values())
+        return sends
+
+    def _send_route(self, session: AgentSession) -> Send:
+        return Send(session.link, Route(self._list_route(session)))
 
     def _list_route(self, session: AgentSession) -> tuple[Endpoint, ...]:
         names = self._routes.get(session.peer.member_id, ())

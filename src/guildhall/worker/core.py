@@ -85,9 +85,10 @@ class WorkerCore:
         if self.control and self._has_leaving_members:
             rejections = self._reject_unauthorized_agents(self.control, list_planned_member_ids())
         pings = self._sessions.check_failed_nodes(now)
-        return [*rejections, *pings, *self._expire_routes(now), *self._send_status()]
+        routes = *self._admission.send_delayed_routes(), *self._expire_routes(now)
+        return [*rejections, *pings, *routes, *self._send_status()]
 
-    def _expire_routes(self, now: float) -> list[Send | Reject]:
+    def _expire_routes(self, now: float) -> list[Send]:
         if self.leader_link is not None:
             self._route_expiry_time = now + ROUTE_EXPIRY_SECONDS
         elif self._route_expiry_time is not None and now >= self._route_expiry_time:
