@@ -21,6 +21,7 @@ from guildhall.errors import IntegrityError
 from guildhall.formats.wire import step_messages as messages
 from guildhall.orchestrator.assignment import Shards
 from guildhall.orchestrator.membership import Membership
+from guildhall.orchestrator.noise_plans import choose_session_key
 from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.plans import Planner, build_assignments, divide_plan
 from guildhall.orchestrator.sends import Send
@@ -154,6 +155,8 @@ class Pipeline:
         match message:
             case messages.WorkerStatus():
                 self._pool.record_status(name, message, self.committed.epoch, now)
+                if is_training:
+                    self._abort_steps_without_custodian(name, message)
             case messages.EpochFailed() if message.epoch == self.membership.epoch and is_training:
                 if message.is_loss_undefined and self._pending and not self.membership.failed_names:
                     self._record_undefined_loss()
@@ -206,6 +209,18 @@ class Pipeline:
         self.committed = committed
         for _ in group:
             self._scored.popleft()
+
+    def _abort_steps_without_custodian(self, name: str, status: messages.WorkerStatus) -> None:
+        """Repeat them with another process, instead of skipping their protected members.
+
+        The epoch must have committed a step, so that failing custodians cannot stop the other members.
+        """
+        for step in self._pending:
+            if not step.result and step.plan.message.session_key not in (None, *status.session_keys):
+                has_committed = self.committed.epoch == self.membership.epoch
+                if has_committed and choose_session_key(self.membership.list_statuses()):
+                    self.abort_steps(step.key.step, f"worker={name} has lost the custodian process")
+                return
 
     def _record_undefined_loss(self) -> None:
         """The first remedy is to score updates before their sum. The bisection finds what that cannot."""
