@@ -19,7 +19,7 @@ def trace_worker() -> None:
         observe_calls(f"guildhall.worker.{target}", write_step, is_async=is_async)
 
     def write_snapshot(arguments: tuple[Any, ...], *_: Any) -> None:
-        write_event("snapshot", epoch=arguments[0]._key.epoch, step=arguments[0]._key.version)
+        write_event("snapshot", epoch=arguments[0]._key.epoch, step=arguments[0]._key.step)
 
     observe_plan("start", "shard.Shard.start_step", is_async=False)
     observe_plan("collect", "collection.GradientCollector.collect_step", is_async=True)

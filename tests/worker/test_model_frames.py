@@ -5,8 +5,9 @@ import numpy as np
 import pytest
 
 from guildhall.agent.model_copies import ModelCopies
-from guildhall.dataplane.models import ModelKey, ModelState, ModelStep
-from guildhall.formats.wire.model_messages import ModelDelta, ModelSnapshot
+from guildhall.dataplane.models import ModelState, ModelStep
+from guildhall.formats.wire.model_messages import MAX_KEPT_COUNT, ModelDelta, ModelSnapshot
+from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.update import compute_moment_factors
 from guildhall.transport.agent_handshake import AGENT_CHANNEL
 from guildhall.transport.connection import FRAME_HEADER
@@ -19,25 +20,30 @@ class Training:
 
     def __init__(self):
         self.frames, self.node = ModelFrames(), ModelCopies(LENGTH)
-        self.session = SimpleNamespace(model_digests=())
+        self.session = SimpleNamespace(model_digests=(), inherited_step=None)
         self.models, self.epoch = [create_model()], 0
+        # By version, the step that produced it.
+        self.steps, self.committed_version = [None], 0
         self._generator = np.random.default_rng(0)
         self.start_epoch(0)
 
     def start_epoch(self, version):
         self.epoch += 1
-        del self.models[version + 1 :]
-        self._set_model(None)
+        del self.models[version + 1 :], self.steps[version + 1 :]
+        self.committed_version = version
+        self._set_model()
 
-    def run_steps(self, step_count=1, *, applies_updates=True):
+    def run_steps(self, step_count=1, *, applies_updates=True, is_planned=True):
         for _ in range(step_count):
             model, step = self.models[-1], None
             if applies_updates:
                 total = np.float32(UNIT * self._generator.normal(0, 1000, LENGTH).round())
                 model = advance_model(model, model.weights + total)
-                step = ModelStep(UNIT, compute_moment_factors(TRANSITION))
+                step = ModelStep(self._get_key(), UNIT, compute_moment_factors(TRANSITION))
             self.models.append(model)
-            self._set_model(step)
+            self.steps.append(step)
+            if is_planned:
+                self._set_model()
 
     def update_node(self):
         """Return the types of the messages after which the node has the worker's model."""
@@ -49,9 +55,12 @@ class Training:
         assert np.array_equal(copy[1:], expected[1:])
         return list(map(type, updates))
 
-    def _set_model(self, step):
-        state = Mock(value=ModelState(*self.models[-1][1:], step))
-        self.frames.set_model(ModelKey(self.epoch, len(self.models) - 1), state)
+    def _get_key(self):
+        return StepKey(self.epoch, len(self.models) - 1)
+
+    def _set_model(self):
+        state = Mock(value=ModelState(*self.models[-1][1:], self.steps[-1]))
+        self.frames.set_model(self._get_key(), state, self.committed_version)
 
 
 @pytest.fixture
@@ -77,20 +86,56 @@ def test_step_without_updates_needs_no_frame(training):
     assert training.update_node() == [ModelDelta]
 
 
-@pytest.mark.parametrize(("aborted_count", "expected_types"), [(0, []), (1, []), (2, [ModelSnapshot])])
-def test_copies_stay_valid_in_a_new_epoch(training, aborted_count, expected_types):
-    training.run_steps(3)
+@pytest.mark.parametrize("aborted_count", range(MAX_KEPT_COUNT + 2))
+def test_copies_stay_valid_in_a_new_epoch(training, aborted_count):
+    for _ in range(8):
+        training.run_steps()
+        training.update_node()
+
+    training.start_epoch(8 - aborted_count)
+
+    assert training.update_node() == ([ModelSnapshot] if aborted_count > MAX_KEPT_COUNT else [])
+    training.run_steps()
+    assert training.update_node() == [ModelDelta]
+
+
+def test_node_drops_the_models_below_the_committed_version(training):
+    training.run_steps(2)
+    training.committed_version = 2
+    training.run_steps()
     training.update_node()
 
-    training.start_epoch(3 - aborted_count)
+    is_kept = [training.node.find_model(model.digest) is not None for model in training.models]
+    assert is_kept == [False, False, True, True]
 
-    assert training.update_node() == expected_types
+
+def test_last_step_of_an_epoch_has_a_delta(training):
+    training.run_steps(is_planned=False)
+    training.start_epoch(1)
+
+    assert training.update_node() == [ModelDelta]
+
+
+@pytest.mark.parametrize("aborted_count", range(3))
+def test_next_worker_of_a_member_sends_one_delta(training, aborted_count):
+    training.run_steps(2)
+    training.update_node()
+    training.run_steps()
+    training.committed_version = 3
+    for _ in range(aborted_count):
+        training.update_node()
+        training.run_steps()
+
+    training.start_epoch(3)
+    training.session = SimpleNamespace(model_digests=(), inherited_step=3)
+
+    assert training.update_node() == [ModelDelta]
     training.run_steps()
     assert training.update_node() == [ModelDelta]
 
 
 def test_model_that_does_not_follow_the_previous_one_has_no_delta(training):
-    training.models.append(advance_model(training.models[0], 2 * training.models[0].weights))
+    training.run_steps(is_planned=False)
     training.run_steps()
 
     assert training.update_node() == [ModelSnapshot]

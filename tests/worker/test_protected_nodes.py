@@ -4,6 +4,7 @@ from guildhall.accounting.entries import Reason
 from guildhall.accounting.events import NodeDataChanged
 from guildhall.config import Disclosure
 from guildhall.formats.wire.agent_messages import Hello, InputsMissing, VisitIdentity
+from guildhall.formats.wire.step_messages import MemberState
 from guildhall.worker.visits import VISITS_PER_ORDER, SendModel
 from tests.support.worker import NODE_IDS, WorkerHarness
 
@@ -103,3 +104,16 @@ def test_pongs_that_wait_for_the_worker_do_not_delay_later_hedges(
     sessions.pong_delays.start_step()
 
     assert sessions.pong_delays.compute_hedge_seconds(0) == pytest.approx(expected_delay, abs=0.01)
+
+
+@pytest.mark.parametrize("node_id", NODE_IDS)
+def test_next_worker_of_a_member_first_visits_the_node_that_has_the_model(protected_worker, node_id):
+    worker = protected_worker
+    node = worker.core.control.members["archive"].nodes[node_id]
+    worker.shard.assign_members([MemberState("archive", {}, node_index=node.index)])
+    worker.silent_links.add(node_id)
+
+    worker.start_step(**PROTECTED_PLAN)
+
+    [attempt] = worker.list_attempts("archive")
+    assert (attempt.node, attempt.session.inherited_step) == (node, worker.step)

@@ -17,7 +17,6 @@ class ModelCopies:
 
     def __init__(self, parameter_count: int) -> None:
         self._shape = (parameter_count,)
-        # A delta's base stays, because a new epoch often resumes from it.
         self._models: dict[ModelDigest, ModelCopy] = {}
 
     def apply_update(self, update: ModelUpdate) -> None:
@@ -28,8 +27,8 @@ class ModelCopies:
                 second_moment = view_tensor("second_moment", update.second_moment, np.float32, self._shape)
                 self._models = {update.digest: ModelCopy(update.digest, weights.copy(), second_moment.copy())}
             elif base := self._models.get(update.base_digest):
-                # The other model's memory is then free for the new one.
-                self._models = {base.digest: base}
+                # The other models' memory is then free for the new one.
+                self._models = {key: each for key, each in self._models.items() if key in update.kept_digests}
                 self._models = self._models | {update.digest: apply_delta(base, update)}
         except InvalidInputError as error:
             logger.warning("dropped the model with digest=%s: %s", update.digest, error)

@@ -7,6 +7,7 @@ from guildhall.accounting.records import Head
 from guildhall.dataplane.arena import ExpiredHandleError, Shared
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.model_messages import MomentFactors
+from guildhall.formats.wire.step_messages import StepKey
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.training.training_state import load_training_state
 
@@ -14,6 +15,7 @@ from guildhall.ledger.training.training_state import load_training_state
 class ModelStep(NamedTuple):
     """What a ModelDelta needs to know about a step."""
 
+    key: StepKey
     unit: float
     moment_factors: MomentFactors
 
@@ -21,7 +23,7 @@ class ModelStep(NamedTuple):
 class ModelState(NamedTuple):
     weights: Vector
     second_moment: Vector
-    # The step that produced this version, if this epoch ran it and it applied an update.
+    # The step that produced this version, if this host ran it and it applied an update.
     step: ModelStep | None = None
 
 
@@ -58,7 +60,7 @@ class ModelStore:
         """Return a private copy of the model at head, which key identifies."""
         with contextlib.suppress(ExpiredHandleError):
             model = self.get_model(key)
-            state = ModelState(model.value.weights.copy(), model.value.second_moment.copy())
+            state = ModelState(model.value.weights.copy(), model.value.second_moment.copy(), model.value.step)
             model.verify()
             return state
         # Retention keeps all that the head needs, so weights can be absent only after a restore.

@@ -179,11 +179,14 @@ def build_assignments(
 ) -> Iterator[Send]:
     """Return the messages for the workers whose members differ from those in previous_shards."""
     cursors = dict(enumerate(parent.checkpoint.cursors.tolist()))
+    visits = parent.entries[parent.entries["sample_count"] > 0]
+    node_indexes = dict(zip(visits["member_index"].tolist(), visits["node_index"].tolist(), strict=True))
 
     def build_state(index: int) -> MemberState:
         member = membership.table.members[index]
         member_cursors = {node.index: cursors.get(node.index, 0) for node in member.nodes.values()}
-        return MemberState(member.member_id, member_cursors, parent.skill_totals.get(index, {}))
+        skill_totals = parent.skill_totals.get(index, {})
+        return MemberState(member.member_id, member_cursors, skill_totals, node_indexes.get(index))
 
     for name, shard in membership.shards.items():
         if shard != previous_shards.get(name):

@@ -118,7 +118,8 @@ class HostCoordinator:
         )
         second_moment = advance_second_moment(parent.second_moment, parent.weights, weights, transition)
         unit = compute_step_unit(plan.message.learning_rate, plan.batch_size)
-        step = ModelStep(unit, compute_moment_factors(transition)) if counts.sample_count else None
+        factors = compute_moment_factors(transition) if counts.sample_count else None
+        step = ModelStep(plan.message.key, unit, factors) if factors else None
         self._host.broadcast_value(plan.step + 1, MODEL, ModelState(weights, second_moment, step))
 
     async def describe_result(

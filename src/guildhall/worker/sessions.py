@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from guildhall.accounting.control import ControlState, Node
+from guildhall.accounting.control import ControlState, Member, Node
 from guildhall.accounting.events import NodeDataChanged
 from guildhall.config import Disclosure
 from guildhall.formats.wire.agent_messages import Hello, Ping, VisitIdentity
@@ -51,6 +51,10 @@ class AgentSession:
     # What a protected node keeps from this session's messages, unless another worker has visited it since.
     model_digests: tuple[ModelDigest, ...] = ()
     probe_digests: frozenset[str] = frozenset()
+    # The latest step in which this worker completed a visit to it.
+    visited_step: float = -math.inf
+    # Set to a step whose parent step visited it from another worker.
+    inherited_step: int | None = None
     # Extends its timers, because the leader measures a longer route only in a visit that completes.
     distance_seconds: float = 0.0
     # What the worker's status says about it, and from when that follows has_failed.
@@ -131,6 +135,17 @@ class SessionRegistry:
         if session and session.peer.serial in node.certificate_serials and session.has_data_of(node):
             return session
         return None
+
+    def inherit_node(self, member: Member, node_index: int, step: int) -> None:
+        """Prefer the node that supplied the parent of step, if another worker visited it.
+
+        That worker may have found its siblings slow, and only this node has the model.
+        """
+        sessions = {node.index: self.find_session(member.member_id, node) for node in member.nodes.values()}
+        if (session := sessions.pop(node_index, None)) and session.visited_step < step - 1:
+            session.inherited_step, session.ping_seconds = step, 0.0
+            for sibling in filter(None, sessions.values()):
+                sibling.ping_seconds = math.inf
 
     def record_timeout(self, session: AgentSession, timeout_seconds: float, step: int, now: float) -> None:
         """Consecutive timeouts delay the node's next ping exponentially, because each cost a step a wait."""

@@ -66,6 +66,8 @@ class Shard:
         # The state that a member's entries advance, by member_id.
         self._cursors: dict[str, dict[int, int]] = {}
         self._skill_totals: dict[str, MemberTotals] = {}
+        # See MemberState.node_index. The next step takes these.
+        self._assigned_node_indexes: dict[str, int] = {}
         self._decisions: dict[str, Decision] = {}
         self._running_visits: dict[str, Visit] = {}
         self._undecided_count = 0
@@ -87,6 +89,9 @@ class Shard:
     def assign_members(self, states: Sequence[MemberState]) -> None:
         self._cursors = {state.member_id: dict(state.cursors) for state in states}
         self._skill_totals = {state.member_id: state.skill_totals for state in states}
+        self._assigned_node_indexes = {
+            state.member_id: state.node_index for state in states if state.node_index is not None
+        }
 
     def get_skill_totals(self, member: Member) -> MemberTotals:
         return self._skill_totals[member.member_id]
@@ -103,6 +108,9 @@ class Shard:
         self._min_timer_seconds = math.inf
         self._sessions.pong_delays.start_step()
         self._sessions.member_count = len(plan.control.members)
+        while self._assigned_node_indexes:
+            member_id, node_index = self._assigned_node_indexes.popitem()
+            self._sessions.inherit_node(plan.control.members[member_id], node_index, plan.step)
         members = []
         for member_id, decision in self._decisions.items():
             if verdict := plan.find_verdict_without_visit(decision.member):

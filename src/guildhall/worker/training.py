@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 import msgspec
-from msgspec.structs import replace
 
 from guildhall.accounting.control import ControlState
 from guildhall.dataplane.arena import Shared
@@ -178,9 +177,6 @@ class EpochTrainer:
 
     async def _run_step(self, plan: StepPlan, parent: Shared[ModelState]) -> Shared[ModelState]:
         """Return the model that the step produces. Its scores follow in another task."""
-        if (key := plan.message.session_key) and not self._components.custodians.is_usable(key):
-            # The plan precedes the custodian's failure. Visits would only delay the first step on a standby.
-            plan = StepPlan(replace(plan.message, has_custodian=False), plan.control)
         if assignment := self._assignments.pop(plan.step, None):
             self.shard.assign_members(assignment.members)
         if coordinator := self._coordinator:
@@ -201,7 +197,7 @@ class EpochTrainer:
                 self._start_task(shares.send_basis(has_other_hosts=len(self._hosts) > 1))
             # A coordinator without members would otherwise start the probes only after encoding the model.
             if self.shard.member_ids:
-                components.model_frames.set_model(ModelKey(self._epoch, plan.step), parent)
+                components.model_frames.set_model(plan.message.key, parent, plan.message.committed_version)
             share_requests = ShareRequests(
                 plan,
                 components.model_frames,

@@ -1,7 +1,7 @@
 """What a worker sends a protected node about a model version. Nothing answers a ModelUpdate.
 
-A node keeps the model that its latest ModelUpdate produced, and the base of that update. A ShareRequest names
-one of them by its ModelDigest.
+A node keeps the model that its latest ModelUpdate produced, and the ancestors that the update names. A
+ShareRequest names one of them by its ModelDigest.
 """
 
 from typing import Annotated
@@ -12,6 +12,8 @@ from guildhall.formats.wire.step_messages import Message
 
 # The checksums of the weights and of the second moment.
 ModelDigest = tuple[int, int]
+# Bounds a node's memory. An epoch that aborts more steps than this is followed by snapshots.
+MAX_KEPT_COUNT = 4
 # See codecs.byte_planes.
 BytePlanes = Annotated[tuple[memoryview, ...], Meta(min_length=4, max_length=4)]
 
@@ -41,6 +43,8 @@ class ModelDelta(Message, frozen=True):
     unit_counts: BytePlanes
     corrections: BytePlanes
     moment_factors: MomentFactors
+    # The ancestors from which a new epoch may still resume, because no later model is known to be committed.
+    kept_digests: Annotated[tuple[ModelDigest, ...], Meta(max_length=MAX_KEPT_COUNT)] = ()
 
 
 class ProbeGradient(Struct, frozen=True, array_like=True):

@@ -45,6 +45,8 @@ class MemberState(Struct, frozen=True, array_like=True):
     # By node index. A missing node has cursor 0.
     cursors: dict[int, int]
     skill_totals: MemberTotals = {}
+    # The node that supplied the parent step's visit, if there was one.
+    node_index: int | None = None
 
 
 class StepDraft(Struct, frozen=True):
