@@ -38,6 +38,19 @@ _FINGERPRINT_TAIL_FACTOR = 5
 _DEFAULT_LAYER_COUNT = 3
 MINILM_NAME = "sentence-transformers/all-MiniLM-L6-v2"
 _MINILM_OPTIONS = {"adapted_layer_count": _DEFAULT_LAYER_COUNT, "pretrained_dropout": False}
+# See journal/task-kinds.md. Any other kind has the higher floor.
+_MEASURED_KINDS = frozenset(
+    [
+        "classification",
+        "token-tagging",
+        "multi-label",
+        "pair-classification",
+        "pair-regression",
+        "pair-embedding",
+        "masked-language-model",
+        "causal-language-model",
+    ]
+)
 
 
 class NoiseTerms(NamedTuple):
@@ -63,9 +76,10 @@ def get_min_sample_count(spec: ModelSpec) -> int:
         MINILM_NAME,
         _MINILM_OPTIONS,
     )
-    is_measured = (is_default_standin or is_default_minilm) and not (
-        spec.requires_local_visits or spec.label_smoothing
+    has_measured_loss = not spec.label_smoothing and all(
+        task.kind_name in _MEASURED_KINDS for task in spec.tasks
     )
+    is_measured = (is_default_standin or is_default_minilm) and has_measured_loss
     return MIN_SAMPLE_COUNT if is_measured else UNMEASURED_MIN_SAMPLE_COUNT
 
 
