@@ -40,7 +40,8 @@ def find_conll_layout(data: bytes, layout: FileLayout) -> FileLayout | None:
         # In CoNLL-2003, syntactic chunks precede the entities. The MIT corpora have the tag first.
         token_index, tag_index = int(tag_indexes == [0]), tag_indexes[-1]
     names = {token_index: "tokens", tag_index: "ner_tags"}
-    if len(names) < 2:
+    # A table of texts can have labels such as "O" and "B" too.
+    if len(names) < 2 or 2 * sum(" " in cell for cell in columns[token_index]) > len(rows):
         return None
     header = tuple(names.get(index, "") for index in range(column_count))
     return replace(layout, format="conll", delimiter=delimiter, header=header)

@@ -195,17 +195,14 @@ def read_layout(path: Path, dialect: str = "auto", schema: RowSchema = BASIC_SCH
 
 def _find_table_layout(data: bytes, layout: FileLayout, is_tsv: bool, dialect: str) -> FileLayout:
     formats = layout.schema.formats
-    pair_layout = (
-        find_pair_layout(data, layout, "\t" if is_tsv else ",", dialect) if "pair-table" in formats else None
-    )
-    if pair_layout and pair_layout.languages:
-        return pair_layout
+    # This comes first, because a token such as "text" would make its line a header.
+    if is_tsv and "conll" in formats and (conll_layout := conll.find_conll_layout(data, layout)):
+        return conll_layout
     try:
         header = find_header(data, "\t,;|" if is_tsv else DELIMITERS, layout.schema)
     except InvalidInputError:
-        conll_layout = conll.find_conll_layout(data, layout) if "conll" in formats else None
-        if other_layout := conll_layout or pair_layout:
-            return other_layout
+        if "pair-table" in formats and (pair_layout := find_pair_layout(data, layout, is_tsv, dialect)):
+            return pair_layout
         raise
     layout = replace(layout, start=header.end, header_line_count=count_line_breaks(data[: header.end]))
     return delimited.apply_header(layout, header, dialect)

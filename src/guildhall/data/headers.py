@@ -47,7 +47,8 @@ def find_header(data: bytes, delimiters: str, schema: RowSchema) -> Header:
     for index in range(min(len(lines), MAX_HEADER_LINE_NUMBER)):
         for delimiter in delimiters:
             names, line_count = _parse_names(lines[index : index + MAX_HEADER_LINE_NUMBER], delimiter)
-            if find_text_names(name_set := set(map(normalize_column_name, names)) - {""}, schema):
+            name_set = {normalize_column_name(name, schema) for name in names} - {""}
+            if find_text_names(name_set, schema):
                 candidates.append((name_set, index, line_count, delimiter, names))
         if candidates and label_names & candidates[-1][0]:
             break

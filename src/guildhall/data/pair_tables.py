@@ -1,12 +1,15 @@
 """Recognizes a table of two texts per line, with two languages as its header or without a header."""
 
+import csv
 import functools
+import itertools
 import re
+import sys
 
 from msgspec.structs import replace
 
 from guildhall.data.delimited import apply_header
-from guildhall.data.headers import Header
+from guildhall.data.headers import DELIMITERS, MAX_HEADER_LINE_NUMBER, Header
 from guildhall.data.rows import UNSPACED_LETTERS, decode_line
 from guildhall.formats.indexes import FileLayout
 
@@ -17,31 +20,52 @@ _PHRASE_PATTERN = re.compile(rf"[^\W\d]\W* \W*[^\W\d]|[{UNSPACED_LETTERS}]|[^\W\
 _COLUMN_NAME_PATTERN = re.compile(r"[\w.-]*\w(?: \w+)?")
 
 
-def find_pair_layout(data: bytes, layout: FileLayout, delimiter: str, dialect: str) -> FileLayout | None:
-    """Return the layout of a file that begins with data, or None if a column may be something else.
-
-    Without a header, an identifier, address or label must not train as a translation.
-    """
+def find_pair_layout(data: bytes, layout: FileLayout, is_tsv: bool, dialect: str) -> FileLayout | None:
+    """Return the layout of a file that begins with data, or None if a column may be something else."""
     lines = data.splitlines(keepends=True)[:INSPECTED_LINE_COUNT]
-    rows = [
-        [cell.strip(' "') for cell in decode_line(line).split(delimiter)] for line in lines if line.strip()
-    ]
-    if not rows or len(rows[0]) != 2:
+    for index, delimiter in itertools.product(range(min(len(lines), MAX_HEADER_LINE_NUMBER)), DELIMITERS):
+        cells = decode_line(lines[index]).rstrip(f" {delimiter}").split(delimiter)
+        languages = tuple(_find_language(cell.strip(' "')) for cell in cells)
+        if len(languages) != 2 or not all(languages):
+            continue
+        # Many language codes are also words, such as "id", "no" and "to".
+        is_evident = "en" in {tag[:2] for tag in languages} and {"id", "no", "to"}.isdisjoint(languages)
+        rows = _split_lines(lines[index + 1 :], delimiter)
+        # After a row of a file without a header, the names of two languages are a row too.
+        is_first = not any(len(row) >= 2 and all(row[:2]) for row in _split_lines(lines[:index], "\t"))
+        if is_first and (is_evident or _has_phrases(rows)):
+            start = sum(map(len, lines[: index + 1]))
+            layout = replace(layout, start=start, header_line_count=index + 1, languages=languages)
+            return _apply_names(layout, delimiter, dialect, lines[index].count(delimiter.encode()) - 1)
+    # Without a header, both columns must hold phrases, so that no identifier, address or label trains.
+    rows = _split_lines(lines, "\t") if is_tsv else []
+    if not rows or len(rows[0]) != 2 or all(map(_COLUMN_NAME_PATTERN.fullmatch, rows[0])):
         return None
-    languages = tuple(map(_find_language, rows[0]))
-    # "id" is Indonesian and "no" is Norwegian.
-    if not all(languages) or {"id", "no"} & {*languages}:
-        columns = zip(*(row for row in rows if len(row) == 2), strict=True)
-        phrase_counts = [len(set(filter(_PHRASE_PATTERN.search, column))) for column in columns]
-        if delimiter != "\t" or 3 * min(phrase_counts) <= len(rows):
-            return None
-    if all(languages):
-        line_count = next(number for number, line in enumerate(lines, 1) if line.strip())
-        start = sum(map(len, lines[:line_count]))
-        layout = replace(layout, start=start, header_line_count=line_count, languages=languages)
-    elif all(map(_COLUMN_NAME_PATTERN.fullmatch, rows[0])):
-        return None
-    return apply_header(layout, Header(0, 0, delimiter, ("text", "text_pair"), False), dialect)
+    return _apply_names(layout, "\t", dialect) if _has_phrases(rows) else None
+
+
+def _apply_names(layout: FileLayout, delimiter: str, dialect: str, blank_count: int = 0) -> FileLayout:
+    names = ("text", "text_pair", *[""] * blank_count)
+    return apply_header(layout, Header(0, 0, delimiter, names, False), dialect)
+
+
+def _split_lines(lines: list[bytes], delimiter: str) -> list[list[str]]:
+    csv.field_size_limit(sys.maxsize)
+    rows = csv.reader(
+        map(decode_line, lines),
+        delimiter=delimiter,
+        quoting=csv.QUOTE_NONE if delimiter == "\t" else csv.QUOTE_MINIMAL,
+    )
+    return [[cell.strip(' "') for cell in row] for row in rows if any(map(str.strip, row))]
+
+
+def _has_phrases(rows: list[list[str]]) -> bool:
+    """Return whether each of the first two columns has a phrase of its own in over a third of rows."""
+    phrase_sets = (
+        {row[index] for row in rows if len(row) >= 2 and _PHRASE_PATTERN.search(row[index])}
+        for index in (0, 1)
+    )
+    return 3 * min(map(len, phrase_sets)) > len(rows)
 
 
 def _find_language(name: str) -> str:

@@ -52,7 +52,7 @@ def find_columns(
         # A converter can leave the byte order mark of its input in the first name.
         names = tuple(name.removeprefix("\ufeff") for name in names)
     indexes: dict[str, int] = {}
-    names = tuple(map(normalize_column_name, names))
+    names = tuple(normalize_column_name(name, schema) for name in names)
     text_keys = dict(zip(find_text_names(set(names), schema), ("text", "text_pair"), strict=False))
     for index, name in enumerate(names):
         keys = [text_keys[name]] if name in text_keys else []
@@ -74,12 +74,15 @@ def find_text_names(names: set[str], schema: RowSchema) -> tuple[str, ...]:
 
 def describe_text_names(schema: RowSchema) -> str:
     """Return the end of a sentence that lists the usual alternatives to the column "text"."""
-    names = [each for each in schema.text_names if each[0] in ("tokens", "sentence1", "translation")]
+    names = [each for each in schema.text_names if each[0] in ("tokens", "sentence1")]
+    names += [("en", "de")] * ("pair-table" in schema.formats)
     return "".join(f", or {' and '.join(map(repr, each))}" for each in names)
 
 
-def normalize_column_name(name: str) -> str:
-    return name.strip().lower()
+def normalize_column_name(name: str, schema: RowSchema = BASIC_SCHEMA) -> str:
+    name = name.strip().lower()
+    # Stored indexes of other models were read without this.
+    return name.replace(" ", "_").replace("-", "_") if schema.text_names else name
 
 
 def decode_line(line: bytes) -> str:

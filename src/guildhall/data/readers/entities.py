@@ -3,6 +3,7 @@
 import bisect
 import functools
 import itertools
+import re
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -50,6 +51,8 @@ class EntityReader(ExampleReader):
         find_type = self._types.find_index
         if name := _find_tag_column(values):
             tokens = _list_strings(values.get("tokens", values["text"]), "tokens")
+            if len(tokens) == 1 and isinstance(values[name], str):
+                raise InvalidInputError("has one token; put a whole sentence in each row, or use CoNLL")
             text, spans = convert_tags(tokens, _list_strings(values[name], name), find_type)
         elif name := _find_span_column(values):
             text = convert_to_string(values.get("original_text", values["text"]), "text")
@@ -186,4 +189,6 @@ def _find_span_column(values: Values) -> str:
 def _list_strings(value: object, column_name: str) -> list[str]:
     if isinstance(value, list):
         return [convert_to_string(item, column_name) for item in value]
-    return convert_to_string(value, column_name).split()
+    if re.search(r"""\[['"]""", cell := convert_to_string(value, column_name)):
+        raise InvalidInputError(f"{column_name} is a malformed list")
+    return cell.split()

@@ -13,7 +13,7 @@ from guildhall.formats.indexes import RowSchema
 
 SCORE_STEPS = 1_000_000
 PAIR_NAMES = (
-    *(("text", name) for name in ("text_pair", "text-pair", "textpair", "pair_text", "text_b", "hypothesis")),
+    *(("text", name) for name in ("text_pair", "textpair", "pair_text", "text_b", "hypothesis")),
     *(
         (f"{name}{separator}1", f"{name}{separator}2")
         for name in ("sentence", "text", "question")
@@ -119,8 +119,8 @@ class TranslationReader(PairReader):
     """Two texts with one meaning, each in a sequence of its own. The targets are the second one's tokens."""
 
     def get_schema(self) -> RowSchema:
-        language_names = [tuple(map(str.lower, self.task.languages))] if self.task.languages else []
-        text_names = (*PAIR_NAMES, *language_names, ("translation",))
+        languages = tuple(tag.lower().replace("-", "_") for tag in self.task.languages or ())
+        text_names = (*PAIR_NAMES, *[languages] * bool(languages), ("translation",))
         return RowSchema(("translation", "score"), text_names, ("pair-table",))
 
     def rate_row(self, values: Values) -> Fit:
