@@ -20,6 +20,7 @@ from guildhall.accounting.validation_draw import create_draw
 from guildhall.config import ServiceConfig, load_config
 from guildhall.errors import ConflictError, FencedError, UnavailableError
 from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.store.retention import get_checkpoint_version
 from guildhall.ledger.store.state import advance_state
 from guildhall.ledger.training.leadership import Leadership, LeaderStatus
 from guildhall.ledger.training.presence import report_presence
@@ -58,8 +59,9 @@ class Trainer:
         self._epoch, head = await retry_request(self._acquire_epoch)
         replicas = self._ledger.replicas
         state = await retry_request(replicas.get_state, head, head.model_version)
-        self._weights = await retry_request(replicas.get_weights, head, 0)
-        self._checkpoint = await retry_request(replicas.get_checkpoint, head, 0)
+        self._weights = await retry_request(replicas.get_weights, head, head.model_version)
+        checkpoint_version = get_checkpoint_version(head.model_version)
+        self._checkpoint = await retry_request(replicas.get_checkpoint, head, checkpoint_version)
         self._template = _create_entry_template(state.control)
         heartbeat = self._leadership.send_heartbeat, self._epoch, LeaderStatus()
         async with asyncio.TaskGroup() as tasks:
