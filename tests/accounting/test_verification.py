@@ -1,10 +1,13 @@
+import random
+
 import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.events import PolicyChanged, ProfileEdited
+from guildhall.accounting.events import NodeDataChanged, PolicyChanged, ProfileEdited, SkillRegistered
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.profiles import ExcludeTask
+from guildhall.accounting.pinned_members import PinnedMembers
+from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
 from guildhall.accounting.records import decode_record
 from guildhall.accounting.verification import verify_entries, verify_successor
 from guildhall.errors import IntegrityError
@@ -39,6 +42,56 @@ def test_inconsistent_exclusion_is_refused(rules, columns):
     verify_entry(EXCLUSION, excluded_count=1, exclusion_version=1)
     with pytest.raises(IntegrityError, match="excluded_count"):
         verify_entry(rules, **columns)
+
+
+class IndividuallyCheckedMembers(PinnedMembers):
+    """Makes verify_entries check every entry individually."""
+
+    def update_members(self, control):
+        super().update_members(control)
+        self.rows["is_always_due"] = False
+
+
+def describe_violation(*arguments):
+    try:
+        verify_entries(*arguments)
+    except IntegrityError as error:
+        return str(error)
+    return None
+
+
+def test_members_that_are_kept_across_steps_and_forks_give_the_verdicts_of_individual_checks():
+    generator, pinned, chains, violations = random.Random(0), PinnedMembers(), [Chain()], []
+    chains[0].append_step(SkillRegistered("costly", "0" * 64, 4096))
+    chains.append(chains[0].create_fork())
+    values_by_column = {
+        "status": list(Status),
+        "reason": [Reason.NONE, Reason.NOT_DUE, Reason.PROFILE_COST, Reason.DENY_ALL, Reason.LATE],
+        "profile_version": [0, 1],
+        "node_index": [0, 1, 2, 3, 2**32 - 1],
+        "sample_count": [0, 2],
+        "period_exponent": [0, 1],
+    }
+    for _ in range(600):
+        chain, member_id = generator.choice(chains), f"member-{generator.randrange(3)}"
+        member = chain.control.members[member_id]
+        rules = generator.choice([(), (), (), EXCLUSION, EXCLUSION, (DenyAll(),), (MaxSkillGain("costly"),)])
+        change = generator.choice(
+            [
+                ProfileEdited(member_id, member.profile.version + 1, rules),
+                NodeDataChanged(member_id, f"{member_id}-node", generator.choice([0, 9, 9, 9]), "digest"),
+            ]
+        )
+        record, entries = decode_record(chain.append_step(change).record), chain.entries[-1].copy()
+        if generator.random() < 0.3:
+            entries[["status", "reason", "score", "sample_count"]][member.index] = 0, Reason.NOT_DUE, 0, 0
+        for name in generator.sample(list(values_by_column), generator.randrange(3)):
+            entries[name][member.index] = generator.choice(values_by_column[name])
+        violations.append(describe_violation(record, entries, chain.control, pinned))
+        assert violations[-1] == describe_violation(
+            record, entries, chain.control, IndividuallyCheckedMembers()
+        )
+    assert 50 < violations.count(None) < 550
 
 
 def verify_lags(lags, policy, step_count=5, sample_counts=2, **fields):

@@ -30,6 +30,7 @@ from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.months import Month
 from guildhall.accounting.pay_audit import PayAuditor
 from guildhall.accounting.payouts import sum_transfers
+from guildhall.accounting.pinned_members import PinnedMembers
 from guildhall.accounting.records import (
     GENESIS_STEP,
     Head,
@@ -174,6 +175,7 @@ class _Chain:
         self._weights: Vector | None = None
         self.pay_auditor = PayAuditor(self.control)
         self._skill_totals: SkillTotals = {}
+        self._pinned_members = PinnedMembers()
         self._apply_step(genesis, record)
 
     def continue_export(self, earlier: AuditReport) -> None:
@@ -260,7 +262,7 @@ class _Chain:
 
     def _apply_step(self, frame: StepFrame, record: StepRecord) -> Entries:
         entries = decode_entries(record.entries)
-        verify_entries(record, entries, self.control)
+        verify_entries(record, entries, self.control, self._pinned_members)
         verify_skill_gains(record.step, self._skill_totals, self.control, entries)
         self._skill_totals = advance_skill_totals(self._skill_totals, self.control, entries)
         try:

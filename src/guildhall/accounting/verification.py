@@ -16,6 +16,7 @@ from guildhall.accounting.noise_floor import (
     derive_supplement_weights,
     is_noise_fingerprint,
 )
+from guildhall.accounting.pinned_members import PinnedMembers
 from guildhall.accounting.profiles import VETO_REASONS, DenyAll, get_omitted_task_names
 from guildhall.accounting.records import GENESIS_STEP, StepRecord, SupplementaryNoise
 from guildhall.accounting.schedule import (
@@ -60,24 +61,29 @@ def verify_successor(parent_record: StepRecord, parent_hash: str, record: StepRe
     _verify_pin(parent_record, record)
 
 
-def verify_entries(record: StepRecord, entries: Entries, control: ControlState) -> None:
-    """Raise IntegrityError unless entries agree with control, the state after the events of record."""
+def verify_entries(
+    record: StepRecord, entries: Entries, control: ControlState, pinned: PinnedMembers | None = None
+) -> None:
+    """Raise IntegrityError unless entries agree with control, the state after the events of record.
+
+    Passing the same pinned for consecutive steps saves reading every member.
+    """
     _verify_field(record, "control_sequence", control.sequence)
     _verify_field(record, "validation_set", control.validation_set)
     _verify_field(record, "scoring", control.policy.scoring)
     _verify_validation_fields(record, entries, control)
+    pinned = pinned or PinnedMembers()
+    pinned.update_members(control)
     members = [] if record.step == GENESIS_STEP else control.list_enrolled_members()
-    if entries["member_index"].tolist() != [member.index for member in members]:
+    if not np.array_equal(
+        entries["member_index"], np.flatnonzero(pinned.rows["is_enrolled"])[: len(members)]
+    ):
         raise IntegrityError(
             f"step={record.step} has {len(entries)} entries; "
             f"expected one for each of the {len(members)} enrolled members, in index order"
         )
-    names = ("status", "reason", "profile_version", "score", "rule_index", "node_index", "sample_count")
-    violations = map(_find_entry_violation, members, *(entries[name].tolist() for name in names))
-    for member, violation in zip(members, violations, strict=True):
-        if violation:
-            raise IntegrityError(f"step={record.step}: entry of member_id={member.member_id!r} {violation}")
-    _verify_schedule(record, entries, members, control)
+    _verify_verdicts(record.step, entries, members, pinned)
+    _verify_schedule(record, entries, members, control, pinned)
     if record.format_version > 1 and entries["is_migrated"].any():
         raise IntegrityError(f"step={record.step} has is_migrated in format_version={record.format_version}")
     _verify_exclusions(record.step, entries, members)
@@ -153,8 +159,26 @@ def _verify_supplementary_noise(record: StepRecord, entries: Entries, control: C
             )
 
 
+def _verify_verdicts(step: int, entries: Entries, members: list[Member], pinned: PinnedMembers) -> None:
+    pinned_rows = pinned.rows[entries["member_index"]]
+    # Most entries are valid in this way, which is much faster to establish for all of them at once.
+    is_plain_update = (
+        (entries["status"] == _APPLIED)
+        & (entries["reason"] == _NO_REASON)
+        & (entries["profile_version"] == pinned_rows["profile_version"])
+        & pinned_rows["is_always_due"]
+        & (entries["sample_count"] > 0)
+        & (pinned.node_member_indexes.take(entries["node_index"], mode="clip") == entries["member_index"])
+    )
+    rows = np.flatnonzero(~is_plain_update)
+    names = ("status", "reason", "profile_version", "score", "rule_index", "node_index", "sample_count")
+    for row, *fields in zip(rows.tolist(), *(entries[name][rows].tolist() for name in names), strict=True):
+        if violation := _find_entry_violation(members[row], *fields):
+            raise IntegrityError(f"{step=}: entry of member_id={members[row].member_id!r} {violation}")
+
+
 def _verify_schedule(
-    record: StepRecord, entries: Entries, members: list[Member], control: ControlState
+    record: StepRecord, entries: Entries, members: list[Member], control: ControlState, pinned: PinnedMembers
 ) -> None:
     step = record.step
     if (exponent := int(entries["period_exponent"].max(initial=0))) >= MAX_PERIOD.bit_length():
@@ -162,9 +186,11 @@ def _verify_schedule(
     periods = get_periods(entries)
     is_unscheduled = np.isin(entries["reason"], (Reason.NOT_DUE, Reason.PROFILE_COST)) | (step % periods > 0)
     is_aligned = record.is_aligned and record.format_version == 4
-    has_rules = np.array([bool(member.profile.rules) for member in members], bool)
-    may_lack_skip = has_rules & (entries["sample_count"] > 0) & (record.format_version >= 4)
-    for row in np.flatnonzero(is_unscheduled | may_lack_skip).tolist():
+    pinned_rows, is_visited = pinned.rows[entries["member_index"]], entries["sample_count"] > 0
+    may_lack_skip = pinned_rows["has_rules"] & is_visited & (record.format_version >= 4)
+    is_not_due = (step % periods > 0) & (entries["reason"] == Reason.NOT_DUE) & ~is_visited
+    is_valid = pinned_rows["is_always_due"] & (~is_unscheduled | is_not_due)
+    for row in np.flatnonzero((is_unscheduled | may_lack_skip) & ~is_valid).tolist():
         period = int(periods[row])
         reason = find_reason_without_visit(control, members[row], step, period, is_aligned=is_aligned)
         if (reason or is_unscheduled[row]) and (

@@ -7,6 +7,7 @@ import numpy as np
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.events import has_model_change
 from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.pinned_members import PinnedMembers
 from guildhall.accounting.records import StepPayload, StepRecord, compute_sha256
 from guildhall.accounting.skill_totals import verify_skill_gains
 from guildhall.accounting.verification import (
@@ -44,6 +45,7 @@ class PayloadVerifier:
         self._weights_sha256: str | None = None
         self._vector: Vector = np.empty(0, np.float32)
         self._fingerprinter: Fingerprinter | None = None
+        self._pinned_members = PinnedMembers()
 
     def verify_step(
         self,
@@ -56,7 +58,7 @@ class PayloadVerifier:
         record = state.record
         entries = decode_entries(record.entries)
         verify_successor(parent.record, parent.head.hash, record)
-        verify_entries(record, entries, state.control)
+        verify_entries(record, entries, state.control, self._pinned_members)
         verify_skill_gains(record.step, parent.skill_totals, state.control, entries)
         manifest = state.control.manifest
         vector = decode_weights(weights)
