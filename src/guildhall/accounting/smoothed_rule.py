@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from fractions import Fraction
 
 from guildhall.accounting.month_totals import MonthTotals
-from guildhall.accounting.month_values import MonthValues, value_rate
+from guildhall.accounting.month_values import MonthValues, Rational, value_rate
 from guildhall.accounting.weighted_totals import FULL_STEP_WEIGHT, MemberTotals
 
 # A month counts this many times, less the sizes of the later months.
@@ -49,7 +49,13 @@ def value_months(months: Sequence[MonthTotals], max_rate_percent: int | None) ->
         multiplier -= _compute_month_size(totals)
         missing_weight -= paid_weight
 
-    def sum_enrollment(member_id: str, coefficients: Sequence[Fraction]) -> Fraction | int:
+    # Only the quotient of two sums is needed, so their coefficients can be scaled to integers.
+    scale = math.lcm(*(each.denominator for each in (*multipliers, *paid_fractions)))
+    paid_coefficients, counted_coefficients = (
+        [int(scale * each) for each in fractions] for fractions in (paid_fractions, multipliers)
+    )
+
+    def sum_enrollment(member_id: str, coefficients: Sequence[int]) -> int:
         return sum(
             coefficient * totals.members[member_id].enrollment
             for coefficient, totals in zip(coefficients, months, strict=True)
@@ -57,9 +63,9 @@ def value_months(months: Sequence[MonthTotals], max_rate_percent: int | None) ->
         )
 
     ratios = {
-        member_id: Fraction(sum_enrollment(member_id, paid_fractions), enrollment)
+        member_id: Fraction(sum_enrollment(member_id, paid_coefficients), enrollment)
         for member_id in months[0].members
-        if (enrollment := sum_enrollment(member_id, multipliers))
+        if (enrollment := sum_enrollment(member_id, counted_coefficients))
     }
     return [
         _value_month(totals, max_rate_percent, {key: each * ratio for key, ratio in ratios.items()}, fraction)
@@ -92,18 +98,22 @@ def _value_month(
     novelty_factors = _compute_novelty_factors(members, votes)
     values, limited_values = {}, {}
     for member_id, member in members.items():
-        value = limited_value = member.applied * value_rate(
-            Fraction(rates[member_id]),
-            Fraction(median_rate),
-            # The rate of a member with few applied steps is noisier than the others'.
-            Fraction(max(deviation, noises[member_id])),
-            abs(median_rate) // MIN_TOLERANCE_DIVISOR,
+        percent = limited_percent = (
+            100
+            * member.applied
+            * value_rate(
+                rates[member_id],
+                median_rate,
+                # The rate of a member with few applied steps is noisier than the others'.
+                max(deviation, noises[member_id]),
+                abs(median_rate) // MIN_TOLERANCE_DIVISOR,
+            )
         )
         if max_rate_percent:
             # Vetoed samples count, because a rule that withholds a member's worst updates raises its rate.
-            limited_value = min(value, Fraction((member.applied + member.vetoed) * max_rate_percent, 100))
-        values[member_id] = math.floor(novelty_factors[member_id] * value)
-        limited_values[member_id] = math.floor(novelty_factors[member_id] * limited_value)
+            limited_percent = min(percent, (member.applied + member.vetoed) * max_rate_percent)
+        values[member_id] = novelty_factors[member_id] * percent // 100
+        limited_values[member_id] = novelty_factors[member_id] * limited_percent // 100
     return MonthValues(
         totals, Fraction(1), values, limited_values, factors, novelty_factors, paid_fraction, is_weighted=True
     )
@@ -125,13 +135,14 @@ def _estimate_noise(member: MemberTotals) -> int:
 
 def _compute_novelty_factors(
     members: Mapping[str, MemberTotals], votes: Mapping[str, int]
-) -> dict[str, Fraction]:
+) -> dict[str, Rational]:
     """Rows that the model has memorized have almost no gradient, whether or not their node is protected."""
     norms = {key: PRECISION * member.relative_norm // member.applied for key, member in members.items()}
     # Newcomers have about five times the founders' norm, and can be the majority.
     min_norm = MIN_NORM_FRACTION * _compute_band_mean(norms, votes, first_tenth=1)
+    min_ordinary_norm = math.ceil(min_norm)
     return {
-        member_id: (norm / min_norm) ** 2 if norm < min_norm else Fraction(1)
+        member_id: (norm / min_norm) ** 2 if norm < min_ordinary_norm else 1
         for member_id, norm in norms.items()
     }
 
