@@ -37,6 +37,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | --- | --- |
 | [Control log](control-log.md) | Ordering edits and steps when any transaction can execute twice |
 | [Step store](step-store.md) | Segments with snapshots as the only index |
+| [Snapshot deltas](snapshot-deltas.md) | Storing only the control state's changes, and reading totals without it |
+| [Four thousand members](large-cooperative.md) | The time of each operation, and what grew with the members |
 | [Settlements on the replicas](settlement-store.md) | A digest in etcd, and what limits the member count now |
 | [Format versions](format-versions.md) | Unknown against damaged data, and keeping the first release off upgraded data |
 | [Replica repair](replica-repair.md) | Copying the head first and the history later |

@@ -10,7 +10,7 @@ names and digests, of which 64 have 17 certificates each.
 **The bound.** Each part of that state has a limit. When the member replaced every token, certificate, dataset and rule 12 times, the size stopped growing at the fifth time.
 Only the operator can raise it: a restore suspends the member's tokens, which then do not count toward their limit, and a model change keeps the digests of its probes.
 
-**Why it stays.** We measured the last two options with a prototype of the encoding, and built neither of the others.
+**Fix.** Older snapshots now store [deltas](snapshot-deltas.md). Four earlier options had been rejected. We measured the last two options with a prototype of the encoding, and built neither of the others.
 
 | Option | Assessment |
 | --- | --- |
@@ -19,4 +19,4 @@ Only the operator can raise it: a restore suspends the member's tokens, which th
 | Store each member's state once, by its digest | An idle member adds 43 bytes per snapshot. But one change per segment, charged at 365 bytes, adds 117 KB again. |
 | Store each node and token once, by its digest | The digests alone add 16 KB per snapshot, still outside the budget. The member needs 514 files, and one damaged file affects many segments. |
 
-**Test.** `tests/ledger/store/test_snapshot_size.py` checks the bound. `test_record_budget_covers_the_growth_of_snapshots` in `tests/known_issues/test_service.py` shows the open bug.
+**Test.** `tests/ledger/store/test_snapshot_size.py` checks the bound. `tests/ledger/store/test_snapshot_deltas.py` checks the growth.

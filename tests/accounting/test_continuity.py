@@ -64,7 +64,7 @@ class RandomHistory:
         rates = [self.generator.gauss(self._mean_rate * quality, 3000) for quality in self._qualities]
         vetoed = self._draw_indexes(self.member_count // 3)
         step = create_step(rates, self._quotas, absent, vetoed, self._departed, update_norm=self._norms)
-        balances, entry_counts, weighted = Boundary.create_empty().add_entries(*step)
+        balances, entry_counts, weighted, _ = Boundary.create_empty().add_entries(*step)
         rows = [*vars(balances).values(), entry_counts, *weighted.members]
         return np.concatenate(
             [

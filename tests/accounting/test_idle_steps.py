@@ -21,15 +21,14 @@ from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
 async def create_ledger(first_weighted_step):
     """The replicas' states lack the weighted totals before first_weighted_step, as after an upgrade."""
     ledger = MemoryLedger()
-    get_state = ledger.replicas.get_state
+    get_totals = ledger.replicas.get_totals
 
-    async def get_upgraded_state(head, version):
-        state = await get_state(head, version)
-        state.first_weighted_step = min(version, first_weighted_step)
-        state.weighted_totals -= (await get_state(head, state.first_weighted_step)).weighted_totals
-        return state
+    async def get_upgraded_totals(head, version):
+        totals, step = await get_totals(head, version), min(version, first_weighted_step)
+        weighted_totals = totals.weighted_totals - (await get_totals(head, step)).weighted_totals
+        return totals._replace(weighted_totals=weighted_totals, first_weighted_step=step)
 
-    ledger.replicas.get_state = get_upgraded_state
+    ledger.replicas.get_totals = get_upgraded_totals
     await ledger.metadata.append_change(
         events.PayRulesScheduled(PayRules(settlement_rule="smoothed"), FIRST_MONTH)
     )

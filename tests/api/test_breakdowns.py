@@ -65,11 +65,17 @@ class TableLedger:
         for name, value in columns.items():
             self.entries[name][steps, 0] = value
 
-    async def get_state(self, head, version):
+    async def get_totals(self, head, version):
         boundary = Boundary.create_empty()
         for step in range(version):
             boundary = boundary.add_entries(self.entries[step], self.batch_sizes[step])
-        return SimpleNamespace(control=self.control, first_weighted_step=0, **boundary._asdict())
+        return boundary
+
+    async def get_control_state(self, head, version):
+        return self.control
+
+    async def get_pay_rules(self, head, version):
+        return self.control.pay_rules
 
     async def get_member_entries(self, head, member_index, start_step, limit, includes_scales):
         steps = list(range(STEP_COUNT)[start_step : start_step + limit])

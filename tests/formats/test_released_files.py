@@ -101,13 +101,13 @@ def test_replica_store_replays_to_its_snapshots_and_has_every_file(release, dire
         if segment_index < 2:
             snapshot = store.read_snapshot(segment_index)
             assert (snapshot.head, snapshot.control) == (state.head, state.control)
-            assert snapshot.balances == state.balances
+            assert snapshot.totals.balances == state.totals.balances
             assert release.format_version < 3 or snapshot.progress == state.progress
 
     assert state.model_version == release.model_version
     for member_id, totals in release.expected["balances"]["balances"].items():
         member_index = state.control.members[member_id].index
-        assert state.balances.get_totals(member_index) == (totals["credit"], totals["penalty"])
+        assert state.totals.balances.get_totals(member_index) == (totals["credit"], totals["penalty"])
     assert len(state.assets) == ASSET_COUNTS[release]
     for sha256 in state.assets:
         assert compute_sha256(encode_batch(decode_batch(store.read_asset(sha256)))) == sha256

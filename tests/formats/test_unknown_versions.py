@@ -71,7 +71,7 @@ def replica_directory(tmp_path):
     [
         (decode_record, LATER_DOCUMENT),
         (decode_record_header, LATER_DOCUMENT),
-        (decode_snapshot, zlib.compress(LATER_DOCUMENT)),
+        (decode_snapshot, [zlib.compress(LATER_DOCUMENT)]),
         (decode_entries, b"GHE\x09"),
         (decode_balances, b"GHBAL009x"),
         (decode_batch, safetensors.numpy.save({"format_version": np.int32([9])})),

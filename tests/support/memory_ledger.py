@@ -43,30 +43,29 @@ class MemoryReplicas:
         self.assets = {}
         self.tracker = SimpleNamespace(configuration=SimpleNamespace(version=0, has_majority=lambda _: True))
 
-    async def get_control_state(self, head):
+    async def get_control_state(self, head, version=None):
         self.control_load_count += 1
-        records = self.records[: head.model_version + 1]
-        return apply_events(None, [event for record in records for event in record.events])
+        return (await self.get_state(head, head.model_version if version is None else version)).control
+
+    async def get_pay_rules(self, head, version):
+        return (await self.get_state(head, version)).control.pay_rules
 
     async def get_balances(self, head, version):
-        return (await self.get_state(head, version)).balances
+        return (await self.get_totals(head, version)).balances
+
+    async def get_totals(self, head, version):
+        assert version <= head.model_version
+        boundary = Boundary.create_empty()
+        for record in self.records[1 : version + 1]:
+            boundary = boundary.add_entries(decode_entries(record.entries), record.batch_size)
+        return boundary
 
     async def get_state(self, head, version):
         assert version <= head.model_version
         control = apply_events(
             None, [event for record in self.records[: version + 1] for event in record.events]
         )
-        boundary = Boundary.create_empty()
-        for record in self.records[1 : version + 1]:
-            boundary = boundary.add_entries(decode_entries(record.entries), record.batch_size)
-        return SimpleNamespace(
-            model_version=version,
-            control=control,
-            progress=Progress(),
-            past_retention=(),
-            first_weighted_step=0,
-            **boundary._asdict(),
-        )
+        return SimpleNamespace(model_version=version, control=control, progress=Progress(), past_retention=())
 
     async def get_records(self, head, start_step, end_step):
         return [encode_record(record) for record in self.records[start_step + 1 : end_step + 1][:3]]

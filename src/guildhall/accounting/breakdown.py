@@ -8,10 +8,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Status
 from guildhall.accounting.month_values import MonthValues, compute_weight
-from guildhall.accounting.sample_losses import LossCause, MemberEntries, attribute_losses
+from guildhall.accounting.sample_losses import LossCause, MemberEntries, MonthQuotas, attribute_losses
 from guildhall.accounting.settlement import Settlement, allocate_revenue
 from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
 
@@ -35,7 +34,7 @@ def compute_costs(
     settlement: Settlement,
     member_id: str,
     months: Sequence[MonthValues],
-    controls: Mapping[str, ControlState],
+    quotas: Mapping[str, MonthQuotas],
     samples: Mapping[str, MemberEntries],
 ) -> list[Cost]:
     """Return the costs, the largest first. months are those of settlement; the mappings are by month.
@@ -57,7 +56,7 @@ def compute_costs(
         entry_count = totals.entry_counts[member_id]
         sample, full_count, applied_count, sample_value = _measure_month(settlement, member_id, month, sample)
         losses = attribute_losses(
-            controls[totals.month], member_id, sample, entry_count, full_count, applied_count
+            quotas[totals.month], member_id, sample, entry_count, full_count, applied_count
         )
         for cause, loss in losses.items():
             weights[cause] += factor * sample_value * loss.sample_count

@@ -20,6 +20,8 @@ class Boundary(NamedTuple):
     # By member index.
     entry_counts: NDArray[np.int64]
     weighted_totals: WeightedTotals
+    # weighted_totals omits the earlier steps.
+    first_weighted_step: int = 0
 
     @classmethod
     def create_empty(cls) -> "Boundary":
@@ -32,6 +34,7 @@ class Boundary(NamedTuple):
             self.balances.add_entries(entries),
             entry_counts,
             self.weighted_totals.add_step(entries, batch_size),
+            self.first_weighted_step,
         )
 
 

@@ -15,7 +15,7 @@ from guildhall.accounting.discount_causes import infer_discount_code
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import ExcludeTask, Rules, SkillRule, get_omitted_task_names
-from guildhall.accounting.quotas import Allocation, allocate_batch, count_distinct_samples
+from guildhall.accounting.quotas import allocate_batch, count_distinct_samples
 from guildhall.formats.entries import (
     DISCOUNT_SCALE,
     compute_sample_discounts,
@@ -62,8 +62,34 @@ class MemberEntries:
         return MemberEntries(*columns, self.rules)
 
 
+class MonthQuotas:
+    """The quotas of a month's last step, which the breakdowns of all members share."""
+
+    def __init__(self, control: ControlState) -> None:
+        self.control = control
+        allocation, members = allocate_batch(control), control.list_enrolled_members()
+        self.quotas = allocation.quotas
+        self.size_discounts = dict(zip(self.quotas, allocation.size_discounts.tolist(), strict=True))
+        quotas = [quota for quota in self.quotas.values() if quota]
+        self.average_quota = Fraction(DISCOUNT_SCALE * sum(quotas), len(quotas)) if quotas else Fraction(1)
+        sizes = zip(members, count_distinct_samples(members), strict=True)
+        self.duplicate_dataset_ids = {
+            member.member_id for member, size in sizes if control.pay_rules and size < member.sample_count
+        }
+
+    def compute_unverified_quota(self, member_id: str) -> int:
+        """Return by how much the member's quota would rise if the operator verified its reported size."""
+        member = self.control.members.get(member_id)
+        if member is None or not member.is_enrolled or member.max_sample_count is not None:
+            return 0
+        members = self.control.members | {member_id: replace(member, max_sample_count=member.sample_count)}
+        return (
+            allocate_batch(replace(self.control, members=members)).quotas[member_id] - self.quotas[member_id]
+        )
+
+
 def attribute_losses(
-    control: ControlState,
+    quotas: MonthQuotas,
     member_id: str,
     sample: MemberEntries,
     entry_count: int,
@@ -72,15 +98,12 @@ def attribute_losses(
 ) -> dict[LossCause, Loss]:
     """Attribute the amount by which applied_count falls short of full_count, that of the average quota.
 
-    control is that of the month's last step, and entry_count the member's number of entries in the month.
+    entry_count is the member's number of entries in the month.
     """
-    allocation = allocate_batch(control)
-    quotas = [quota for quota in allocation.quotas.values() if quota]
-    last_average = Fraction(DISCOUNT_SCALE * sum(quotas), len(quotas)) if quotas else Fraction(1)
     scale = Fraction(entry_count, len(sample.entries))
     # The quota that verification would add is known only for the steps that have the last step's quotas.
     is_current = sample.average_quotas == sample.average_quotas[-1]
-    unverified_count = DISCOUNT_SCALE * _compute_unverified_quota(control, allocation, member_id)
+    unverified_count = DISCOUNT_SCALE * quotas.compute_unverified_quota(member_id)
     losses = defaultdict[LossCause, Loss](Loss)
     losses[LossCause("quota", "unverified_size")].sample_count = (
         scale * unverified_count * int(sample.weights[is_current].sum())
@@ -92,19 +115,21 @@ def attribute_losses(
             DISCOUNT_SCALE * int(visited.weights @ visited.entries["sample_count"]), average_count
         )
     else:
-        relative_quota = DISCOUNT_SCALE * allocation.quotas.get(member_id, 0) / last_average or Fraction(1)
+        relative_quota = DISCOUNT_SCALE * quotas.quotas.get(member_id, 0) / quotas.average_quota or Fraction(
+            1
+        )
     quota_loss = full_count * (1 - relative_quota) - sum(loss.sample_count for loss in losses.values())
     for cause, sample_count, step_count in (
         *_list_withheld_samples(sample, relative_quota),
         *_list_excluded_samples(sample),
-        *_list_discounted_samples(sample, _get_size_discount(allocation, member_id), control.pay_rules),
+        *_list_discounted_samples(sample, quotas.size_discounts.get(member_id, 0), quotas.control.pay_rules),
     ):
         losses[cause].sample_count += scale * sample_count
         losses[cause].step_count += scale * step_count
     remainder = Fraction(full_count - applied_count - sum(loss.sample_count for loss in losses.values()))
     if scale > 1:
         losses[UNSAMPLED], remainder = Loss(remainder - quota_loss), quota_loss
-    code = "duplicate_dataset" if _has_duplicate_dataset(control, member_id) else "data_size"
+    code = "duplicate_dataset" if member_id in quotas.duplicate_dataset_ids else "data_size"
     return dict(losses) | {LossCause("quota", code): Loss(remainder)}
 
 
@@ -166,24 +191,3 @@ def _get_subject(rules: Rules, rule_index: int) -> str | None:
     if isinstance(rule, SkillRule):
         return rule.skill
     return rule.task if isinstance(rule, ExcludeTask) else None
-
-
-def _get_size_discount(allocation: Allocation, member_id: str) -> int:
-    return int(dict(zip(allocation.quotas, allocation.size_discounts, strict=True)).get(member_id, 0))
-
-
-def _compute_unverified_quota(control: ControlState, allocation: Allocation, member_id: str) -> int:
-    """Return by how much the member's quota would rise if the operator verified its reported size."""
-    member = control.members.get(member_id)
-    if member is None or not member.is_enrolled or member.max_sample_count is not None:
-        return 0
-    members = control.members | {member_id: replace(member, max_sample_count=member.sample_count)}
-    return allocate_batch(replace(control, members=members)).quotas[member_id] - allocation.quotas[member_id]
-
-
-def _has_duplicate_dataset(control: ControlState, member_id: str) -> bool:
-    members = control.list_enrolled_members()
-    sizes = zip(members, count_distinct_samples(members), strict=True)
-    return control.pay_rules is not None and any(
-        member.member_id == member_id and size < member.sample_count for member, size in sizes
-    )

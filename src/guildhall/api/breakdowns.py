@@ -16,7 +16,7 @@ from guildhall.accounting.month_totals import MonthTotals
 from guildhall.accounting.month_values import MonthValues
 from guildhall.accounting.months import Month
 from guildhall.accounting.profiles import Rules
-from guildhall.accounting.sample_losses import MemberEntries
+from guildhall.accounting.sample_losses import MemberEntries, MonthQuotas
 from guildhall.accounting.settlement import Settlement, settle_totals
 from guildhall.accounting.valuation import RULE_VERSION, value_months
 from guildhall.api.cost_wording import describe_cost
@@ -34,6 +34,8 @@ PAGE_SIZE = 128
 MAX_PROFILE_COUNT = 32
 # A replica returns at most this many entries at once.
 MAX_PAGE_SIZE = 10_000
+# A settlement counts at most 30 months that have the same number of samples.
+CACHED_MONTH_COUNT = 32
 
 
 @dataclass(frozen=True)
@@ -48,6 +50,7 @@ class BreakdownReader:
         # The statements of all members share one entry of each cache.
         self._counted_months: LoadingCache[_CountedMonths] = LoadingCache(max_size=4)
         self._settlements: LoadingCache[Settlement] = LoadingCache(max_size=4)
+        self._quotas: LoadingCache[MonthQuotas] = LoadingCache(max_size=CACHED_MONTH_COUNT)
 
     async def create_breakdown(
         self, view: LedgerView, month: Month, member: Member, revenue_cents: int, names_subjects: bool
@@ -62,9 +65,8 @@ class BreakdownReader:
             history = await load_month_history(
                 self._ledger.store, self._ledger.replicas, view, month, rule, rule_version
             )
-            return _CountedMonths(
-                history, value_months(history.totals, rule, history.max_rate_percent, rule_version)
-            )
+            terms = rule, history.max_rate_percent, rule_version
+            return _CountedMonths(history, await asyncio.to_thread(value_months, history.totals, *terms))
 
         end_step = view.head.model_version if month.end_step is None else month.end_step
         key = get_generation(view.epoch), month.month, end_step, rule, rule_version
@@ -88,10 +90,22 @@ class BreakdownReader:
             for each in counted.months
             if each.totals.entry_counts.get(member.member_id)
         }
+        quotas = {
+            each.totals.month: await self._read_quotas(view, each.totals.end_step)
+            for each in counted.months
+            if each.totals.month in samples
+        }
         costs = await asyncio.to_thread(
-            compute_costs, settlement, member.member_id, counted.months, history.controls, samples
+            compute_costs, settlement, member.member_id, counted.months, quotas, samples
         )
         return _describe_costs(settlement, month, member.member_id, counted.months, costs)
+
+    async def _read_quotas(self, view: LedgerView, end_step: int) -> MonthQuotas:
+        async def load_quotas() -> MonthQuotas:
+            control = await self._ledger.replicas.get_control_state(view.head, end_step)
+            return await asyncio.to_thread(MonthQuotas, control)
+
+        return await self._quotas.get_value((get_generation(view.epoch), end_step), load_quotas)
 
     async def _read_entries(
         self, view: LedgerView, member: Member, totals: MonthTotals, names_subjects: bool

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import FINGERPRINT_SIZE, Status, encode_entries
+from guildhall.accounting.quotas import allocate_batch
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepPayload, compute_sha256, encode_record
 from guildhall.accounting.validation_draw import create_draw
 from guildhall.config import ServiceConfig, load_config
@@ -63,6 +64,7 @@ class Trainer:
         checkpoint_version = get_checkpoint_version(head.model_version)
         self._checkpoint = await retry_request(replicas.get_checkpoint, head, checkpoint_version)
         self._template = _create_entry_template(state.control)
+        self._batch_size = sum(allocate_batch(state.control).quotas.values())
         heartbeat = self._leadership.send_heartbeat, self._epoch, LeaderStatus()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(repeat_request(timeout_seconds / HEARTBEATS_PER_TIMEOUT, *heartbeat))
@@ -114,6 +116,7 @@ class Trainer:
             control_sequence=control.sequence,
             events=events,
             timestamp=time.time(),
+            batch_size=self._batch_size,
             checkpoint_sha256=checkpoint and compute_sha256(checkpoint),
             validation_draw=create_draw(control, random.Random(revision)),
             workers=("worker-0",),

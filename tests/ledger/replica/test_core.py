@@ -55,7 +55,7 @@ def test_storing_is_idempotent_across_a_restart_and_commits_nothing(tmp_path, ch
         assert core.store_payloads(1, chain.heads[0], payloads[:count]) == INCARNATION
         assert core.committed_version == 0
     core.mark_committed(chain.head)
-    assert core.get_state(10).balances.get_totals(1) == chain.sum_scores(1, 10)
+    assert core.get_state(10).totals.balances.get_totals(1) == chain.sum_scores(1, 10)
 
 
 def test_lower_epoch_is_fenced_by_a_request_and_by_registration(tmp_path, chain):
@@ -81,7 +81,7 @@ def test_new_epoch_replaces_only_the_uncommitted_suffix(tmp_path, chain, committ
                 checked_core.mark_committed(aborted_head)
         checked_core.mark_committed(chain.head)
         version = committed_count + 1
-        assert checked_core.get_state(version).balances.get_totals(0) == chain.sum_scores(0, version)
+        assert checked_core.get_state(version).totals.balances.get_totals(0) == chain.sum_scores(0, version)
 
 
 def test_committed_step_cannot_be_replaced(tmp_path, chain):
@@ -204,6 +204,6 @@ def test_restart_without_snapshots_replays_the_records(tmp_path, chain):
     core = start_core(tmp_path)
     core.mark_committed(chain.head)
     core.write_due_snapshots()
-    assert core.get_state(version).balances.get_totals(2) == chain.sum_scores(2, version)
+    assert core.get_state(version).totals.balances.get_totals(2) == chain.sum_scores(2, version)
     assert len(snapshots) == 3
     assert {path: path.read_bytes() for path in snapshots} == snapshots

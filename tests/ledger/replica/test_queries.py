@@ -1,3 +1,4 @@
+import functools
 import gc
 import tracemalloc
 
@@ -14,8 +15,10 @@ from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.member_history import find_unindexed_segment, index_segment
 from guildhall.ledger.replica.queries import answer_query
 from guildhall.ledger.replication import replica_messages as messages
-from guildhall.ledger.store.state import decode_snapshot
+from guildhall.ledger.store.retention import Retention
+from guildhall.ledger.store.state import advance_state, decode_snapshot
 from guildhall.ledger.store.step_store import StepStore
+from guildhall.ledger.store.totals import StoredTotals
 from tests.support.replica_chain import Chain, create_member_changes
 
 STEP_COUNT = 1400
@@ -68,12 +71,25 @@ def test_balances_equal_the_sum_of_the_entries(history, chain, version):
     ]
 
 
-def test_state_of_a_month_end_is_replayed_once(history, chain, monkeypatch):
-    request = messages.GetSnapshot(chain.head, 777)
-    snapshot = answer_query(history, request)
-    assert decode_snapshot(snapshot).encoded_record == chain.payloads[777].record
-    monkeypatch.setattr(history, "read_snapshot", lambda _: pytest.fail("the state was replayed again"))
-    assert answer_query(history, request) == snapshot
+@pytest.mark.parametrize("version", [0, 255, 256, 701, 1101, STEP_COUNT])
+def test_totals_and_control_state_equal_those_of_a_whole_replay(history, chain, version):
+    expected = functools.reduce(advance_state, (each.record for each in chain.payloads[: version + 1]), None)
+    state = decode_snapshot(answer_query(history, messages.GetSnapshot(chain.head, version)))
+    assert (state.head, state.control) == (expected.head, expected.control)
+    assert answer_query(history, messages.GetControlState(chain.head, version)) == expected.control
+    totals = answer_query(history, messages.GetTotals(chain.head, version))
+    assert totals == StoredTotals.from_boundary(expected.totals) == StoredTotals.from_boundary(state.totals)
+
+
+def test_month_ends_are_loaded_in_advance(history, chain, monkeypatch):
+    requests = [messages.GetTotals(chain.head, 777), messages.GetPayRules(chain.head, 777)]
+    expected = [answer_query(history, request) for request in requests]
+    history = History(history.core, history.store)
+    history.retention = Retention(month_ends=frozenset({300, 777, STEP_COUNT + 1}))
+    while (version := history.find_unloaded_month_end()) is not None:
+        history.load_month_end(version)
+    monkeypatch.setattr(history, "store", None)
+    assert [answer_query(history, request) for request in requests] == expected
 
 
 def test_every_profile_version_is_retrievable(history, chain):

@@ -49,7 +49,7 @@ def test_snapshot_stops_growing_while_a_member_keeps_replacing_its_state():
         # A snapshot includes its last record, so that one has no events.
         for payload in (chain.append_step(*changes), chain.append_step()):
             state = advance_state(state, payload.record)
-        return len(encode_snapshot(state))
+        return sum(map(len, encode_snapshot(state)))
 
     month = chain.control.manifest.first_month
     initial_size = measure_snapshot(

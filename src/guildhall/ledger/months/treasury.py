@@ -365,8 +365,14 @@ class Treasury:
         history = await load_month_history(
             self._unguarded_store, self._replicas, view, month, rule, rule_version
         )
-        return settle_totals(
-            history.totals, revenue_cents, rule, history.max_rate_percent, adjustments, rule_version
+        return await asyncio.to_thread(
+            settle_totals,
+            history.totals,
+            revenue_cents,
+            rule,
+            history.max_rate_percent,
+            adjustments,
+            rule_version,
         )
 
     async def _store_settlement(

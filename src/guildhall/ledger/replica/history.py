@@ -2,8 +2,12 @@
 
 import functools
 from collections.abc import Callable
+from typing import NamedTuple
 
+from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.entries import Entries, decode_entries
+from guildhall.accounting.month_totals import Boundary
+from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.records import Head, StepRecord, compute_sha256, decode_record, decode_record_header
 from guildhall.errors import ExpiredError, NotFoundError, NotRestoredError, UnavailableError
 from guildhall.ledger.control.metadata import LedgerView
@@ -20,19 +24,26 @@ from guildhall.ledger.store.layout import (
 from guildhall.ledger.store.ledger_retention import create_retention
 from guildhall.ledger.store.member_index import MemberIndex
 from guildhall.ledger.store.retention import Retention, is_loss_tolerated
-from guildhall.ledger.store.state import LedgerState, SnapshotSummary, advance_state, encode_snapshot
+from guildhall.ledger.store.state import LedgerState, SnapshotSummary, advance_state
 from guildhall.ledger.store.step_store import Prefix, StepStore
+from guildhall.ledger.store.totals import advance_totals
 
 # Only a sealed segment's record locations and snapshot summary are cached: 19 KB at 400 members. Its records
 # and its decoded snapshot would take 4 MB.
 CACHED_SEGMENT_COUNT = 32
 # Most entry listings, of whichever member, cover the latest steps.
 CACHED_STEP_COUNT = 64
-# Every preview, settlement and breakdown reads the state at the end of each counted month, and replaying one
-# takes up to 0.5 s at 400 members. Its encoded form has 200 KB.
-CACHED_SNAPSHOT_COUNT = 32
+# Replaying the totals of one version takes up to 0.5 s at 4,000 members, where they have 400 KB. Every
+# preview, settlement and breakdown reads those at the ends of months, so they are loaded in advance.
+CACHED_TOTALS_COUNT = 8
+CACHED_MONTH_END_COUNT = 36
 # The later segments that one read may verify to link its segment to the head. Repair verifies all of them.
 MAX_LINKED_SEGMENTS_PER_READ = 64
+
+
+class _MonthEnd(NamedTuple):
+    totals: Boundary
+    pay_rules: PayRules | None
 
 
 class History:
@@ -57,10 +68,8 @@ class History:
         self._restored_version = 0
         self._pending_assets: frozenset[str] = frozenset()
         self._get_cached_step = functools.lru_cache(CACHED_STEP_COUNT)(self.decode_step)
-        # The hash of the last record identifies the history.
-        self._get_replayed_snapshot = functools.lru_cache(CACHED_SNAPSHOT_COUNT)(
-            lambda model_version, _last_hash: encode_snapshot(self._replay_state(model_version))
-        )
+        self._get_replayed_totals = functools.lru_cache(CACHED_TOTALS_COUNT)(self._replay_totals)
+        self._month_ends: dict[int, _MonthEnd] = {}
         self.get_summary = functools.lru_cache(CACHED_SEGMENT_COUNT)(self.read_summary)
         self._get_locations = functools.lru_cache(CACHED_SEGMENT_COUNT)(
             lambda segment_index: locate_records(self.read_sealed_segment(segment_index))
@@ -111,10 +120,34 @@ class History:
     def get_state(self, model_version: int) -> LedgerState:
         return self.core.get_state(model_version) or self._replay_state(model_version)
 
-    def get_encoded_state(self, model_version: int) -> bytes:
+    def get_control(self, model_version: int) -> ControlState:
         if state := self.core.get_state(model_version):
-            return encode_snapshot(state)
-        return self._get_replayed_snapshot(model_version, compute_sha256(self.get_record(model_version)))
+            return state.control
+        snapshot = self.read_snapshot(model_version // STEPS_PER_SEGMENT)
+        records = map(self.decode_record, range(snapshot.model_version + 1, model_version + 1))
+        return apply_events(snapshot.control, (event for record in records for event in record.events))
+
+    def get_totals(self, model_version: int) -> Boundary:
+        known = self.core.get_state(model_version) or self._month_ends.get(model_version)
+        return known.totals if known else self._get_replayed_totals(model_version)
+
+    def get_pay_rules(self, model_version: int) -> PayRules | None:
+        return (self._month_ends.get(model_version) or self.get_control(model_version)).pay_rules
+
+    def has_totals(self, model_version: int) -> bool:
+        """Return whether get_totals and get_pay_rules answer from memory."""
+        return model_version in self._month_ends or self.is_recent(model_version)
+
+    def find_unloaded_month_end(self) -> int | None:
+        """Forget the oldest month ends, and return the latest one that load_month_end has yet to load."""
+        versions = sorted(self.retention.month_ends if self.retention else ())[-CACHED_MONTH_END_COUNT:]
+        self._month_ends = {key: value for key, value in self._month_ends.items() if key in versions}
+        missing_versions = set(versions) - self._month_ends.keys()
+        return max((each for each in missing_versions if each <= self.core.committed_version), default=None)
+
+    def load_month_end(self, model_version: int) -> None:
+        month_end = _MonthEnd(self.get_totals(model_version), self.get_pay_rules(model_version))
+        self._month_ends = self._month_ends | {model_version: month_end}
 
     def get_record(self, model_version: int) -> bytes:
         """Return the encoded record that created model_version."""
@@ -122,6 +155,13 @@ class History:
         if state := self.core.get_state(model_version):
             return state.encoded_record
         segment_index = get_segment_index(model_version)
+        # A history of the training reads these records, and locating one would read its whole segment.
+        if (
+            model_version % STEPS_PER_SEGMENT == 0
+            and (snapshot := self.store.read_snapshot_totals(segment_index))
+            and snapshot.head.hash == self._find_last_hash(segment_index)
+        ):
+            return snapshot.encoded_record
         record_index = model_version - get_segment_versions(segment_index).start
         if record := self.store.read_record(segment_index, self._get_locations(segment_index)[record_index]):
             return record
@@ -155,7 +195,9 @@ class History:
             self.core.segment_hashes[segment_index - 1] = decode_record_header(first_record).parent_hash
 
     def read_snapshot(self, segment_index: int) -> LedgerState:
-        return self._verify_snapshot(segment_index, self.store.read_snapshot(segment_index))
+        if (snapshot := self.store.read_snapshot(segment_index)) is None:
+            raise self._report_damage(self.store.find_damaged_snapshot(segment_index), "snapshot")
+        return self._verify_snapshot(segment_index, snapshot)
 
     def read_summary(self, segment_index: int) -> SnapshotSummary:
         """Read and verify the summary of the segment's snapshot, bypassing the cache."""
@@ -199,6 +241,14 @@ class History:
         while state.model_version < model_version:
             state = advance_state(state, self.get_record(state.model_version + 1))
         return state
+
+    def _replay_totals(self, model_version: int) -> Boundary:
+        segment_index = model_version // STEPS_PER_SEGMENT
+        snapshot = self._verify_snapshot(segment_index, self.store.read_snapshot_totals(segment_index))
+        totals = snapshot.totals
+        for version in range(snapshot.head.model_version + 1, model_version + 1):
+            totals = advance_totals(totals, *self.decode_step(version))
+        return totals
 
     def _report_damage(self, segment_index: int, file_name: str) -> UnavailableError:
         queue = self.repairs.damaged_snapshots if file_name == "snapshot" else self.repairs.damaged_segments

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.entries import ENTRY_DTYPE, decode_entries, encode_entries
+from guildhall.accounting.month_totals import Boundary
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import Head
 from guildhall.accounting.weighted_totals import StepScale, measure_step
@@ -25,7 +26,7 @@ from guildhall.ledger.store.member_index import (
     TransposedSegment,
     list_edited_profiles,
 )
-from guildhall.ledger.store.state import LedgerState, SnapshotSummary
+from guildhall.ledger.store.state import SnapshotSummary
 
 MAX_ENTRY_LIMIT = 10_000
 
@@ -62,7 +63,7 @@ def find_profile(history: History, head: Head, member_id: str, profile_version: 
     def has_version(summary: SnapshotSummary) -> bool:
         return _get_counter(summary.profile_versions, member.index) >= profile_version
 
-    member = history.get_state(head.model_version).control.get_member(member_id)
+    member = history.get_control(head.model_version).get_member(member_id)
     if not 0 <= profile_version <= member.profile.version:
         raise NotFoundError(f"member_id={member_id!r} has no profile version={profile_version}")
     if profile_version == member.profile.version:
@@ -176,9 +177,9 @@ def _skip_absence(history: History, head: Head, member_index: int, snapshot_vers
         history.get_summary(get_segment_index(snapshot_version)).entry_counts, member_index
     )
 
-    def has_later_entry(prefix: SnapshotSummary | LedgerState) -> bool:
+    def has_later_entry(prefix: SnapshotSummary | Boundary) -> bool:
         return _get_counter(prefix.entry_counts, member_index) > entry_count
 
-    if not has_later_entry(history.get_state(head.model_version)):
+    if not has_later_entry(history.get_totals(head.model_version)):
         return head.model_version + 1
     return _find_segment_start(history, head, has_later_entry)

@@ -119,6 +119,7 @@ class ReplicaServer:
                     (self._repairer.repair_segments, REPAIR_INTERVAL_SECONDS),
                     (self._repairer.repair_blobs, REPAIR_INTERVAL_SECONDS),
                     (self._index_next_segment, POLL_INTERVAL_SECONDS),
+                    (self._load_next_month_end, POLL_INTERVAL_SECONDS),
                     (self._apply_retention, POLL_INTERVAL_SECONDS),
                     (self._writer.repair_open_segments, SCRUB_INTERVAL_SECONDS),
                     (self._scrub_store, SCRUB_INTERVAL_SECONDS),
@@ -316,6 +317,10 @@ class ReplicaServer:
         segment_index = find_unindexed_segment(self._history)
         if segment_index is not None and self._capacity.get_limit_reason() is None:
             await self._reads.run_indexing(lambda: index_segment(self._history, segment_index))
+
+    async def _load_next_month_end(self) -> None:
+        if (version := self._history.find_unloaded_month_end()) is not None:
+            await self._reads.run_indexing(lambda: self._history.load_month_end(version))
 
     async def _scrub_store(self) -> None:
         while self._history.retention is None:

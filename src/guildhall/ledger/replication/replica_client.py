@@ -7,12 +7,14 @@ NotFoundError beyond it, and UnavailableError when no reachable replica holds it
 import asyncio
 from collections.abc import Iterator, Sequence
 from types import NoneType
-from typing import Self
+from typing import Self, cast
 
 from guildhall.accounting.balances import Balances, decode_balances
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.month_totals import Boundary
+from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.progress import Progress
 from guildhall.accounting.records import Head, StepPayload, compute_sha256, decode_record_header
@@ -25,6 +27,7 @@ from guildhall.ledger.replication.replica_group import ReplicaGroup
 from guildhall.ledger.replication.replica_messages import ReplicaStatus
 from guildhall.ledger.store.layout import BlobKind
 from guildhall.ledger.store.state import LedgerState, decode_snapshot
+from guildhall.ledger.store.totals import StoredTotals
 
 # A larger group is sent as several requests, each with at least one payload.
 MAX_STORE_REQUEST_BYTES = 32 << 20
@@ -105,10 +108,21 @@ class ReplicaClient:
         return await self.get_blob(head, version, "checkpoint")
 
     async def get_state(self, head: Head, version: int) -> LedgerState:
-        return decode_snapshot(await self._group.read_from_any(messages.GetSnapshot(head, version), bytes))
+        return decode_snapshot(
+            await self._group.read_from_any(messages.GetSnapshot(head, version), list[bytes])
+        )
 
-    async def get_control_state(self, head: Head) -> ControlState:
-        return await self._group.read_from_any(messages.GetControlState(head), ControlState)
+    async def get_control_state(self, head: Head, version: int | None = None) -> ControlState:
+        return await self._group.read_from_any(messages.GetControlState(head, version), ControlState)
+
+    async def get_totals(self, head: Head, version: int) -> Boundary:
+        return (
+            await self._group.read_from_any(messages.GetTotals(head, version), StoredTotals)
+        ).to_boundary()
+
+    async def get_pay_rules(self, head: Head, version: int) -> PayRules | None:
+        response_type = cast(type[PayRules | None], PayRules | None)
+        return await self._group.read_from_any(messages.GetPayRules(head, version), response_type)
 
     async def get_progress(self, head: Head) -> Progress:
         return await self._group.read_from_any(messages.GetProgress(head), Progress)

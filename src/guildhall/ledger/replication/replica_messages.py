@@ -85,7 +85,9 @@ class GetSnapshot(BaseRead, frozen=True):
 
 
 class GetControlState(BaseRead, frozen=True):
-    """The ControlState at head."""
+    """The ControlState at model_version, or else at head."""
+
+    model_version: int | None = None
 
 
 class GetProgress(BaseRead, frozen=True):
@@ -118,6 +120,18 @@ class GetBalances(BaseRead, frozen=True):
     model_version: int
 
 
+class GetTotals(BaseRead, frozen=True):
+    """The StoredTotals of the steps below model_version."""
+
+    model_version: int
+
+
+class GetPayRules(BaseRead, frozen=True):
+    """The PayRules that the step before model_version pinned, or None."""
+
+    model_version: int
+
+
 class GetMemberEntries(BaseRead, frozen=True):
     """MemberEntries with the member's first limit entries from start_step on."""
 
@@ -137,6 +151,8 @@ ReadRequest = (
     | GetMemberState
     | GetProfile
     | GetBalances
+    | GetTotals
+    | GetPayRules
     | GetMemberEntries
 )
 ReplicaRequest = (

@@ -25,6 +25,15 @@ def get_segment_versions(segment_index: int) -> range:
     return range(max(0, last_version - STEPS_PER_SEGMENT + 1), last_version + 1)
 
 
+def get_base_segment_index(segment_index: int) -> int:
+    """Return the earlier segment of whose control state the segment's is a delta.
+
+    This clears the lowest bit. With n segments, a read therefore applies at most log2(n) deltas, and as many
+    contain one change. See journal/snapshot-deltas.md.
+    """
+    return segment_index & (segment_index - 1)
+
+
 def list_blob_kinds(model_version: int) -> tuple[BlobKind, ...]:
     return ("weights",) if model_version % CHECKPOINT_INTERVAL else ("weights", "checkpoint")
 

@@ -25,9 +25,17 @@ from guildhall.formats.frames import (
     read_frames,
 )
 from guildhall.formats.records import check_record_format
+from guildhall.formats.snapshots import (
+    Frames,
+    compress_control,
+    decompress_control,
+    get_control_frame,
+    is_control_delta,
+)
 from guildhall.ledger.store.files import FileTree, evict_cached_pages, list_names, parse_file, read_file
 from guildhall.ledger.store.layout import (
     BlobKind,
+    get_base_segment_index,
     get_blob_digest,
     get_segment_index,
     get_segment_versions,
@@ -38,16 +46,26 @@ from guildhall.ledger.store.salvage import assemble_chain
 from guildhall.ledger.store.state import (
     LedgerState,
     SnapshotSummary,
+    SnapshotTotals,
     decode_snapshot,
     decode_snapshot_summary,
+    decode_snapshot_totals,
     encode_snapshot,
 )
 
-Prefix = TypeVar("Prefix", SnapshotSummary, LedgerState)
+Prefix = TypeVar("Prefix", SnapshotSummary, SnapshotTotals, LedgerState)
 
 RECORDS_FILE = "records"
 SNAPSHOT_FILE = "snapshot"
 LOST_SUFFIX = ".lost"
+# This many latest snapshots depend on no other file, so that a restart tolerates a damaged one.
+WHOLE_SNAPSHOT_COUNT = 2
+
+
+class _DamagedControlError(IntegrityError):
+    def __init__(self, segment_index: int) -> None:
+        super().__init__(f"the snapshot of {segment_index=} has no readable control frame")
+        self.segment_index = segment_index
 
 
 class StepStore:
@@ -138,20 +156,24 @@ class StepStore:
         return find_intact_frames(read_file(self._get_directory(segment_index) / RECORDS_FILE))
 
     def read_snapshot(self, segment_index: int) -> LedgerState | None:
-        return self._read_snapshot_file(segment_index, decode_snapshot)
+        def read_base() -> bytes:
+            return self._read_control(get_base_segment_index(segment_index))
+
+        return self._read_snapshot_file(segment_index, lambda frames: decode_snapshot(frames, read_base))
+
+    def find_damaged_snapshot(self, segment_index: int) -> int:
+        """Return the segment whose snapshot made read_snapshot(segment_index) return None."""
+        try:
+            self._read_control(segment_index)
+        except _DamagedControlError as error:
+            return error.segment_index
+        return segment_index
+
+    def read_snapshot_totals(self, segment_index: int) -> SnapshotTotals | None:
+        return self._read_snapshot_file(segment_index, decode_snapshot_totals)
 
     def read_snapshot_summary(self, segment_index: int) -> SnapshotSummary | None:
         return self._read_snapshot_file(segment_index, decode_snapshot_summary)
-
-    def _read_snapshot_file(
-        self, segment_index: int, decode_body: Callable[[bytes], Prefix]
-    ) -> Prefix | None:
-        for body in parse_file(self._get_directory(segment_index) / SNAPSHOT_FILE, read_frames):
-            with contextlib.suppress(IntegrityError):
-                prefix = decode_body(body)
-                if prefix.head.model_version == get_segment_versions(segment_index)[-1]:
-                    return prefix
-        return None
 
     def read_latest_snapshot(self) -> LedgerState | None:
         return next(filter(None, map(self.read_snapshot, reversed(self._list_segments()))), None)
@@ -161,11 +183,16 @@ class StepStore:
         segment_index = get_segment_index(state.model_version)
         # Raises for an existing snapshot of an unknown format.
         self.read_snapshot_summary(segment_index)
-        path = self._get_directory(segment_index) / SNAPSHOT_FILE
-        self._files.replace_file(path, encode_frames([encode_snapshot(state)]))
+        self._files.replace_file(
+            self._get_snapshot_path(segment_index), encode_frames(encode_snapshot(state))
+        )
         for open_index in list(self._durable_records):
             if open_index <= segment_index:
                 self._durable_records.pop(open_index, None)
+        self._compact_snapshot(segment_index - WHOLE_SNAPSHOT_COUNT)
+        # A repair rewrites an older snapshot.
+        if self._get_snapshot_path(segment_index + WHOLE_SNAPSHOT_COUNT).exists():
+            self._compact_snapshot(segment_index)
 
     def has_records_file(self, segment_index: int) -> bool:
         return (self._get_directory(segment_index) / RECORDS_FILE).exists()
@@ -239,6 +266,34 @@ class StepStore:
         self._files.delete_temporary_files(directory)
         self._files.mark_changed(directory)
 
+    def _read_snapshot_file(
+        self, segment_index: int, decode_frames: Callable[[Frames], Prefix]
+    ) -> Prefix | None:
+        with contextlib.suppress(IntegrityError):
+            prefix = decode_frames(parse_file(self._get_snapshot_path(segment_index), read_frames))
+            if prefix.head.model_version == get_segment_versions(segment_index)[-1]:
+                return prefix
+        return None
+
+    def _read_control(self, segment_index: int) -> bytes:
+        """Return the encoded control state. The error names the segment, or the base that is damaged."""
+        frame = get_control_frame(parse_file(self._get_snapshot_path(segment_index), read_frames)) or b""
+        is_delta = segment_index > 0 and is_control_delta(frame)
+        base = self._read_control(get_base_segment_index(segment_index)) if is_delta else None
+        try:
+            return decompress_control(frame, base)
+        except IntegrityError:
+            raise _DamagedControlError(segment_index) from None
+
+    def _compact_snapshot(self, segment_index: int) -> None:
+        """Store the control state as a delta. A damaged base, or an earlier release's, prevents that."""
+        path = self._get_snapshot_path(segment_index)
+        with contextlib.suppress(IntegrityError, UnsupportedFormatError, OSError):
+            if segment_index > 0 and self.read_snapshot_summary(segment_index):
+                control = self._read_control(segment_index)
+                delta = compress_control(control, self._read_control(get_base_segment_index(segment_index)))
+                self._files.replace_file(path, encode_frames([*parse_file(path, read_frames)[:1], delta]))
+
     def _check_segment_formats(self, segment_index: int) -> None:
         self.read_snapshot_summary(segment_index)
         # After damage, the frame boundaries are unknown. A later release would have written the final record.
@@ -257,6 +312,9 @@ class StepStore:
 
     def _get_directory(self, segment_index: int) -> Path:
         return self._segments_directory / f"{segment_index:08d}"
+
+    def _get_snapshot_path(self, segment_index: int) -> Path:
+        return self._get_directory(segment_index) / SNAPSHOT_FILE
 
     def _get_blob_path(self, model_version: int, kind: BlobKind) -> Path:
         return self._get_directory(get_segment_index(model_version)) / _format_blob_name(model_version, kind)
