@@ -144,7 +144,7 @@ def time_dashboard(cluster, role):
         busy_share = page.evaluate("window.busyMs") / 1000 / DASHBOARD_SECONDS
     print(
         f"  complete after {load_seconds:.1f} s; then unresponsive for {busy_share:.0%} of the time, with "
-        f"{len(sizes) / DASHBOARD_SECONDS:.0f} requests and {sum(sizes) / DASHBOARD_SECONDS / 1e6:.2f} MB per s"
+        f"{len(sizes)} requests and {sum(sizes) / 1e6:.1f} MB in {DASHBOARD_SECONDS} s"
     )
 
 
