@@ -43,15 +43,17 @@ FAILURE_SECONDS = 20
 SESSION_KEY = messages.SessionKey(b"key", b"signature")
 
 
-def create_snapshot(member_count: int, node_count: int) -> Snapshot:
-    node_ids = [f"node-{index}" for index in range(node_count)]
-    members = {f"member-{index:04d}": node_ids for index in range(member_count)}
-    genesis = model.create_genesis(members, pay_rules=model.PAY_RULES, target_batch_size=10 * member_count)
+def create_snapshot(node_counts: dict[str, int]) -> Snapshot:
+    """node_counts is by member_id."""
+    members = {key: [f"node-{index}" for index in range(count)] for key, count in node_counts.items()}
+    genesis = model.create_genesis(
+        members, visit_codec="int8", pay_rules=model.PAY_RULES, target_batch_size=10 * len(members)
+    )
     control = apply_events(None, decode_record(genesis.record).events)
     generator = random.Random(0)
     changes: list[events.Change] = [
         events.NodeDataChanged(member_id, node_id, generator.randrange(10**7, 10**8), member_id + node_id)
-        for member_id in members
+        for member_id, node_ids in members.items()
         for node_id in node_ids
     ]
     rules = (MaxSkillGain("first", 0.0),)
@@ -74,7 +76,7 @@ class LeaderDriver:
         self.byte_counts = Counter[str]()
         self.profile = cProfile.Profile()
         self.is_profiled = False
-        self._snapshot = create_snapshot(member_count, node_count)
+        self._snapshot = create_snapshot({f"member-{index:04d}": node_count for index in range(member_count)})
         self._members = list(self._snapshot.state.control.members.values())
         self._generator = np.random.default_rng(0)
         self._workers = [

@@ -1,4 +1,4 @@
-"""What members with periods earn relative to identical nearby members. See journal/period-pay.md."""
+"""What members with periods or missed visits earn beside identical ones. See journal/period-pay.md."""
 
 from contextlib import closing
 from pathlib import Path
@@ -8,6 +8,7 @@ import numpy as np
 import torch
 import typer
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from experiments.cooperative import Cooperative, create_workload_cooperative
 from experiments.datasets import ClincSupply
@@ -21,7 +22,12 @@ from guildhall.accounting.entries import Entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import allocate_batch
-from guildhall.accounting.schedule import Integers
+from guildhall.accounting.schedule import (
+    Integers,
+    advance_backlogs,
+    compute_max_catch_up,
+    compute_step_quotas,
+)
 from guildhall.config import load_config
 from guildhall.data.sources import Dataset
 from guildhall.learning.sampling import Floats
@@ -32,6 +38,9 @@ from guildhall.testing.workload.spec import Workload
 SAVE_INTERVAL = 100
 # The loss target counts as reached when the mean of this many consecutive steps is below it.
 LOSS_WINDOW_STEPS = 5
+LATE_FRACTION = 0.05
+NEARBY = "nearby"
+NO_CATCH_UP = "late without catch-up"
 
 app = typer.Typer()
 
@@ -60,6 +69,10 @@ def run_training(
     clinc_directory: Annotated[Path | None, typer.Option(help="Train on this real text.")] = None,
     seed: int = 1,
     step_count: int = 1000,
+    late_count: Annotated[
+        int, typer.Option(help="This many members miss visits and catch up, and as many only miss them.")
+    ] = 0,
+    protected: Annotated[bool, typer.Option(help="Whether all members are protected.")] = False,
 ) -> None:
     """Rewrite output_file every 100 steps. The first cohort's further members are the nearby ones."""
     torch.set_num_threads(1)
@@ -67,7 +80,9 @@ def run_training(
     workload = replace(load_config(workload_file, Workload), seed=seed)
     periods = periods or []
     cohort_size = workload.cohorts[0].member_count
-    if len(periods) >= cohort_size or any(period < 1 or period.bit_count() > 1 for period in periods):
+    if len(periods) + 2 * late_count >= cohort_size or any(
+        period < 1 or period.bit_count() > 1 for period in periods
+    ):
         raise typer.BadParameter(f"{periods=} must be fewer than {cohort_size=} powers of two")
     cooperative = _create_cooperative(workload, clinc_directory)
     policy = workload.policy
@@ -75,19 +90,31 @@ def run_training(
     allocation = allocate_batch(cooperative.control)
     quotas = np.array([*allocation.quotas.values()])
     member_periods = np.array(periods + [1] * (len(quotas) - len(periods)))
-    results = []
+    groups = [f"period {period}" if period > 1 else NEARBY for period in member_periods[:cohort_size]]
+    late_rows = np.arange(2 * late_count) + len(periods)
+    groups[len(periods) : len(periods) + 2 * late_count] = ["late"] * late_count + [NO_CATCH_UP] * late_count
+    member_ids, backlogs = np.array(list(allocation.quotas)), np.zeros_like(quotas)
+    results, generator = [], np.random.default_rng(seed)
     with closing(Trainer(cooperative, scorer)) as trainer:
+        trainer.protected_ids = set(allocation.quotas if protected else ())
         for step in range(step_count):
             step_periods = limit_periods(member_periods, policy, quotas, step)
             trainer.periods = dict(zip(allocation.quotas, step_periods.tolist(), strict=True))
+            step_quotas = compute_step_quotas(allocation.rotate_quotas(step), step_periods, step)
+            counts = np.minimum(backlogs, compute_max_catch_up(step_quotas)) * np.isin(
+                range(len(quotas)), late_rows[:late_count]
+            )
+            trainer.catch_up_counts = dict(zip(allocation.quotas, counts.tolist(), strict=True))
+            trainer.late_ids = set(member_ids[late_rows[generator.random(len(late_rows)) < LATE_FRACTION]])
             results.append(trainer.run_step(step))
+            backlogs = advance_backlogs(backlogs, step_quotas, results[-1].entries)
             if (step + 1) % SAVE_INTERVAL == 0 or step + 1 == step_count:
                 print(f"{step=} validation_loss={results[-1].validation_loss:.4f}", flush=True)
                 np.savez(
                     output_file,
                     entries=[result.entries for result in results],
                     losses=[result.validation_loss for result in results],
-                    periods=member_periods[:cohort_size],
+                    groups=groups,
                 )
 
 
@@ -112,7 +139,7 @@ def print_report(step_ranges: str, run_files: list[Path], loss_target: float = 0
     runs = [dict(np.load(path)) for path in run_files]
     headers = step_ranges.split(",")
     columns = [
-        [_summarize_steps(run["entries"], run["periods"], *map(int, header.split(":"))) for run in runs]
+        [_summarize_steps(run["entries"], run["groups"], *map(int, header.split(":"))) for run in runs]
         for header in headers
     ]
     rows = (
@@ -131,7 +158,9 @@ def _find_target_step(losses: Floats, loss_target: float) -> int | None:
     )
 
 
-def _summarize_steps(entries: Entries, periods: Integers, start_step: int, end_step: int) -> dict[str, str]:
+def _summarize_steps(
+    entries: Entries, groups: NDArray[np.str_], start_step: int, end_step: int
+) -> dict[str, str]:
     if not 0 <= start_step < end_step <= len(entries):
         raise typer.BadParameter(f"{start_step}:{end_step} is outside a run of {len(entries)} steps")
     window = entries[start_step:end_step]
@@ -141,13 +170,13 @@ def _summarize_steps(entries: Entries, periods: Integers, start_step: int, end_s
     }
     summary = {}
     for name, values in measures.items():
-        cohort_values = values[: len(periods)]
+        cohort_values = values[: len(groups)]
         # A ratio to a total that is not positive has no meaning.
-        if (nearby_mean := cohort_values[periods == 1].mean()) > 0:
+        if (nearby_mean := cohort_values[groups == NEARBY].mean()) > 0:
             percentages = 100 * cohort_values / nearby_mean
-            for period in np.unique(periods[periods > 1]):
-                summary[f"{name}, period {period}"] = f"{percentages[periods == period].mean():.0f}"
-            summary[f"{name}, standard deviation among nearby"] = f"{percentages[periods == 1].std():.0f}"
+            for group in dict.fromkeys(groups[groups != NEARBY]):
+                summary[f"{name}, {group}"] = f"{percentages[groups == group].mean():.0f}"
+            summary[f"{name}, standard deviation among nearby"] = f"{percentages[groups == NEARBY].std():.0f}"
     return summary
 
 

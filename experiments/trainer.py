@@ -18,7 +18,7 @@ from experiments.scoring import Scorer, ScoringInputs
 from experiments.shard import create_passes, create_shard, visit_member
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
-from guildhall.accounting.entries import Entries
+from guildhall.accounting.entries import Entries, Reason
 from guildhall.accounting.events import Change, Event
 from guildhall.accounting.noise_floor import count_floor_samples
 from guildhall.accounting.profiles import Rule, get_skill_names
@@ -79,6 +79,7 @@ class StepPlan(UpdateParameters):
     probe_results: dict[str, ProbeResult]
     scoring: ScoringInputs
     protected_ids: frozenset[str]
+    late_ids: frozenset[str]
     # The result of create_directions, if any member is protected.
     directions: Vector | None
 
@@ -109,6 +110,9 @@ class Trainer:
         self.weights = cooperative.model.initial_weights
         # By member_id; other members have period 1. Change a period only at a multiple of both values.
         self.periods: dict[str, int] = {}
+        # The members that the next step skips as late, and by member_id the samples that it adds to a quota.
+        self.late_ids: set[str] = set()
+        self.catch_up_counts: dict[str, int] = {}
         # These members have noise and protected scores. Their rules decide before the noise.
         self.protected_ids: set[str] = set()
         self.checkpoint = cooperative.checkpoint
@@ -192,6 +196,7 @@ class Trainer:
         quotas = allocation.quotas
         periods = {member_id: self.periods.get(member_id, 1) for member_id in quotas}
         step_quotas = compute_step_quotas(allocation.rotate_quotas(step), np.array([*periods.values()]), step)
+        step_quotas += [self.catch_up_counts.get(member_id, 0) for member_id in quotas]
         discounts = compute_discounts(self.control.pay_rules, allocation, self.checkpoint.standings)
         rules = (rule for member in self.control.list_enrolled_members() for rule in member.profile.rules)
         model, scale = (
@@ -224,6 +229,7 @@ class Trainer:
             },
             scoring=scoring,
             protected_ids=frozenset(self.protected_ids),
+            late_ids=frozenset(self.late_ids),
             directions=directions,
         )
 
@@ -341,6 +347,7 @@ def _create_message(plan: StepPlan) -> StartStep:
         typical_visit_seconds=1.0,
         reasons={
             member.index: find_reason_without_visit(plan.control, member, plan.step, period)
+            or Reason.LATE * (member.member_id in plan.late_ids)
             for member, period in zip(members.values(), periods, strict=True)
         },
         quotas={each.index: plan.quotas.get(each.member_id, 0) for each in members.values()},

@@ -47,7 +47,7 @@ def test_report_compares_with_the_nearby_members_of_the_first_cohort(tmp_path, c
     entries["status"] = Status.APPLIED
     entries["sample_count"] = 1, 1, 1, 8
     entries["score"] = 200, 90, 110, 800
-    np.savez(tmp_path / "run.npz", entries=[entries], losses=[1.0], periods=[4, 1, 1])
+    np.savez(tmp_path / "run.npz", entries=[entries], losses=[1.0], groups=["period 4", "nearby", "nearby"])
     period_pay.print_report("0:1", [tmp_path / "run.npz"])
     lines = capsys.readouterr().out.splitlines()
     assert "| net score, period 4 | 200 |" in lines
