@@ -27,6 +27,8 @@ def run_visits(estimate, sample_counts, required_seconds):
         key=StepKey(1, 0),
         batch_size=64,
         typical_visit_seconds=estimate.typical_visit_seconds,
+        silence_seconds=estimate.silence_seconds,
+        silence_fraction=estimate.silence_fraction,
         typical_visit_size=estimate.typical_visit_size,
         visit_seconds=dict(enumerate(estimate.estimate_visit_seconds(ONES))),
         round_trip_seconds=0.001 * ONES,

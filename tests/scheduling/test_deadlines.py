@@ -2,12 +2,14 @@
 
 from itertools import pairwise
 
+import numpy as np
 import pytest
 
 from guildhall.accounting.entries import Reason, decode_entries
 from guildhall.formats.wire.agent_messages import Pong
 from guildhall.formats.wire.step_messages import CloseStep, ShardProgress, StepKey, WorkerStatus
 from guildhall.scheduling.deadlines import StepCloser, compute_grace_fraction
+from guildhall.scheduling.durations import DurationEstimate, Visits
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
 from tests.support.worker import WorkerHarness
@@ -40,10 +42,8 @@ def list_overdue_counts(worker):
     return [report.overdue_count for report in worker.list_actions(ShardProgress)]
 
 
-def close_step(worker, grace_count=1):
-    worker.perform_actions(
-        worker.shard.close_step(CloseStep(StepKey(1, worker.step), grace_count), worker.now)
-    )
+def close_step(worker):
+    worker.perform_actions(worker.shard.close_step(CloseStep(StepKey(1, worker.step)), worker.now))
 
 
 def finish_step(worker):
@@ -173,26 +173,66 @@ def test_stopped_node_on_a_slow_link_is_hedged_before_its_reply_is_due():
     assert worker.finish_step()["archive"].attempt.session is not session
 
 
-def test_step_closes_at_once_only_without_less_than_one_percent_of_its_visits():
-    assert [StepCloser().choose_grace_count(0, 376, count) for count in (1, 3, 4)] == [1, 1, 8]
-    closer = StepCloser()
-    assert [closer.choose_grace_count(step, 376, count) for step, count in ((0, 3), (2, 1), (3, 3))] == [
-        1,
-        8,
-        1,
-    ]
+def test_step_closes_after_the_grace_period_only_without_less_than_one_percent_of_its_visits():
+    assert [StepCloser().can_close_step(0, 376, count) for count in (1, 3, 4)] == [True, True, False]
+    closer, counts = StepCloser(), [(0, 3), (2, 1), (2, 1), (3, 3), (4, 1), (4, 0)]
+    expected = [True, False, False, True, False, False]
+    assert [closer.can_close_step(step, 376, count) for step, count in counts] == expected
     assert compute_grace_fraction(100) == 0
 
 
-def test_step_that_lacks_many_visits_waits_several_grace_periods():
+@pytest.mark.parametrize(
+    ("silence_seconds", "silence_fraction", "expected_seconds"),
+    [(0.2, 0.1, 0.27), (0.1, 0.4, 0.47), (5, 0, 1.05)],
+)
+def test_step_without_a_grace_period_waits_for_the_silence_timeout(
+    silence_seconds, silence_fraction, expected_seconds
+):
     worker = create_worker()
-    start_step(worker, LINKS[:3])
-    worker.advance_time(0.07)
-    close_step(worker, grace_count=8)
-    worker.advance_time(0.15)
+    fields = {"silence_seconds": silence_seconds, "silence_fraction": silence_fraction}
+    start_step(worker, LINKS[:3], grace_fraction=0, **fields)
+    worker.advance_time(expected_seconds - 0.02)
     assert not worker.shard.is_complete
     worker.advance_time(0.04)
     assert finish_step(worker) == Reason.LATE
+
+
+def test_node_that_returned_soon_after_a_silence_timeout_is_awaited_longer():
+    worker, fields = create_worker(), {"grace_fraction": 0, "silence_seconds": 0.2, "silence_fraction": 0}
+    for expected_reason in Reason.LATE, Reason.NONE:
+        start_step(worker, LINKS[:1], **fields)
+        worker.advance_time(0.6)
+        worker.answer_requests()
+        assert finish_step(worker) == expected_reason
+
+
+def test_silence_timeout_follows_the_steps_and_the_longest_delay():
+    estimate, indexes = DurationEstimate(), np.arange(16)
+    estimate.add_members(16)
+
+    def record_steps(count, delay_seconds=0.0):
+        seconds, ones = 0.01 + delay_seconds * (indexes == 0), np.ones_like(indexes)
+        for _ in range(count):
+            estimate.record_step(Visits(indexes, 0 * ones, ones, ones, seconds, 0.001 * ones), 0.02)
+        return estimate.silence_seconds, estimate.silence_fraction
+
+    assert record_steps(8) == pytest.approx((0.08, 1))
+    assert record_steps(255) == pytest.approx((0.08, 0.5), 0.01)
+    assert record_steps(1, 0.1) == pytest.approx((0.4, 0.5))
+    assert record_steps(100)[0] > 0.38
+
+
+@pytest.mark.parametrize(("ping_seconds", "expected_reason"), [(0.1, Reason.NONE), (3, Reason.UNRESPONSIVE)])
+def test_first_step_admits_a_long_transfer_but_no_longer_round_trip(ping_seconds, expected_reason):
+    worker = create_worker()
+    start_step(worker, LINKS[:1], typical_visit_seconds=0, visit_seconds=(0,) * 16)
+    worker.advance_time(3)
+    answer_requests(worker, LINKS[0])
+    assert finish_step(worker) == Reason.NONE
+    worker.advance_time(ping_seconds)
+    answer_requests(worker, LINKS[0])
+    start_step(worker, [])
+    assert finish_step(worker) == expected_reason
 
 
 @pytest.mark.parametrize(("protected_member_count", "expected_count"), [(0, 10), (6, 8)])

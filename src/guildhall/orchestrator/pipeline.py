@@ -167,9 +167,10 @@ class Pipeline:
             case messages.ShardProgress() if is_training:
                 if step := next((step for step in self._pending if step.key == message.key), None):
                     completed_count, overdue_count = step.record_progress(name, message)
-                    if overdue_count:
-                        count = self._closer.choose_grace_count(step.key.step, completed_count, overdue_count)
-                        return [Send(tuple(self.membership.shards), messages.CloseStep(step.key, count))]
+                    if overdue_count and self._closer.can_close_step(
+                        step.key.step, completed_count, overdue_count
+                    ):
+                        return [Send(tuple(self.membership.shards), messages.CloseStep(step.key))]
         return []
 
     def fail_worker(self, name: str, reason: str, now: float) -> None:

@@ -112,6 +112,8 @@ class Planner:
             scores_first=step < self._membership.pool.scores_first_end_step,
             has_rotated_quotas=has_rotated_quotas,
             grace_fraction=compute_grace_fraction(int(is_visited.sum())),
+            silence_seconds=estimate.silence_seconds,
+            silence_fraction=estimate.silence_fraction,
         )
         probe_counts = table.probe_counts * nodes.has_share_node
         return Plan(

@@ -1,12 +1,16 @@
 """When a request to a node is hedged, and when a step closes without it. See journal/step-deadline.md.
 
 A visit that waits for a core is slow, but the others keep finishing meanwhile. A node that has stopped also
-leaves a ping unanswered. So a worker pings its last visits, and one is overdue once the step has lasted its
-expected duration, and for a grace period neither its pong has arrived nor another visit has finished. Each
-worker reports when only overdue visits remain, and the leader then closes the step. The grace period is a
-fraction of the time that the step's other visits took, so earlier waits never lengthen it.
+leaves a ping unanswered. So a node counts as stopped once the step has lasted its expected duration, and for
+some time neither its pong has arrived nor another visit has finished. That time has two lengths:
 
-A request also ends with its timeout, or once its node has been silent for min_deadline_seconds.
+| Length | Follows | Applies |
+| --- | --- | --- |
+| Grace period | The step's other visits | If the leader finds less than 1% of the step's visits overdue |
+| Silence timeout | The recent steps, and the longest delay among their visits | Always |
+
+A grace period may skip a healthy node, and a silence timeout should never. A request also ends with its own
+timeout, which min_deadline_seconds bounds from below.
 """
 
 import math
@@ -16,11 +20,10 @@ from typing import NamedTuple
 
 from guildhall.formats.wire.step_messages import StartStep
 
-# A step closes at once without at most one of this many visits, including those of COUNTED_STEP_COUNT earlier
-# steps. With more, it waits CAUTION_FACTOR grace periods for each. A smaller step never closes early.
+# A step closes after the grace period without at most one of this many visits, including those of
+# COUNTED_STEP_COUNT earlier steps.
 VISITS_PER_OVERDUE_VISIT = 110
 COUNTED_STEP_COUNT = 2
-CAUTION_FACTOR = 2
 # The grace period is this many times one visit's share of the time. Nodes then cost the same fraction of the
 # time in a cooperative of any size, because their failures are in proportion to their number.
 GRACE_VISIT_COUNT = 150
@@ -60,6 +63,8 @@ class Timers(NamedTuple):
     timeout_seconds: float
     # For the answer to a ping. Infinite if timeout_seconds would expire first.
     silence_seconds: float
+    # Replaces it for a node that has not missed a step briefly, and excludes one round trip.
+    early_silence_seconds: float
     # A node whose request has failed is not visited until it answers a ping within this time.
     readmission_seconds: float
     # A node is avoided while its pings take this much longer than a sibling's.
@@ -101,8 +106,7 @@ class StepProgress:
     # Both are set once only the last visits are running, if the step can close early.
     tail_time: float = math.inf
     grace_seconds: float = math.inf
-    # See CloseStep.
-    grace_count: float = math.inf
+    is_closed: bool = False
 
 
 class TimerSettings:
@@ -143,16 +147,16 @@ class TimerSettings:
         return self._plans[0].grace_fraction * max(elapsed_seconds, self._typical_seconds)
 
     def compute_timers(self, member_index: int, *, is_local: bool) -> Timers:
-        typical_seconds = self._typical_seconds
+        typical_seconds, plan = self._typical_seconds, self._plans[0]
         expected_seconds, round_trip_seconds = next(
             (
-                (plan.visit_seconds[member_index], plan.round_trip_seconds[member_index])
-                for plan in self._plans
-                if plan.visit_seconds.get(member_index)
+                (each.visit_seconds[member_index], each.round_trip_seconds[member_index])
+                for each in self._plans
+                if each.visit_seconds.get(member_index)
             ),
             (typical_seconds + UNKNOWN_ROUND_TRIP_SECONDS, math.inf),
         )
-        size_factor = max(1.0, self._plans[0].visit_sizes[member_index] / self._typical_size)
+        size_factor = max(1.0, plan.visit_sizes[member_index] / self._typical_size)
         scaled_seconds = size_factor * typical_seconds
         timeout_seconds = max(self._max_deadline_seconds, (1 + TIMEOUT_FACTOR) * scaled_seconds)
         if self.is_measured:
@@ -164,12 +168,14 @@ class TimerSettings:
         readmission_seconds = silence_seconds if silence_seconds < math.inf else self._min_deadline_seconds
         if REQUEST_PING_INTERVAL_SECONDS + silence_seconds >= timeout_seconds:
             silence_seconds = math.inf
+        early_seconds = max(plan.silence_seconds, plan.silence_fraction * self._min_deadline_seconds)
         return Timers(
             expected_seconds,
             round_trip_seconds,
             min(hedge_factor * expected_seconds + HEDGE_MARGIN_SECONDS, timeout_seconds),
             timeout_seconds,
             silence_seconds,
+            early_seconds + (SILENCE_ROUND_TRIP_COUNT * size_factor - 1) * round_trip_seconds,
             min(readmission_seconds, timeout_seconds),
             2 * typical_seconds + MIN_TOLERANCE_SECONDS,
         )
@@ -183,13 +189,15 @@ class StepCloser:
     """The leader's part. A node that was only paused can also miss the next steps, so those count it too."""
 
     def __init__(self) -> None:
-        # By step, the visits without which it closed at once.
+        # By step, the visits without which it closed.
         self._counts: dict[int, int] = {}
+        # The latest step that lacked too many. Its silence timeouts outlast the pauses of earlier steps.
+        self._waiting_step = -1
 
-    def choose_grace_count(self, step: int, completed_count: int, overdue_count: int) -> int:
-        self._counts = {key: self._counts.get(key, 0) for key in range(step - COUNTED_STEP_COUNT, step)}
-        missing_count = overdue_count + sum(self._counts.values())
-        if missing_count * VISITS_PER_OVERDUE_VISIT > completed_count:
-            return CAUTION_FACTOR * missing_count
+    def can_close_step(self, step: int, completed_count: int, overdue_count: int) -> bool:
+        earlier_steps = range(max(step - COUNTED_STEP_COUNT, self._waiting_step + 1), step)
+        self._counts = {key: self._counts.get(key, 0) for key in earlier_steps}
+        if (overdue_count + sum(self._counts.values())) * VISITS_PER_OVERDUE_VISIT > completed_count:
+            self._waiting_step = step
         self._counts[step] = overdue_count
-        return 1
+        return step != self._waiting_step

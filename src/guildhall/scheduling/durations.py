@@ -19,6 +19,10 @@ RECENT_COUNT = 5
 # A member's round trip is the least of this many, because a congested link delays several in a row. A member
 # of period 1 keeps it until it has this many.
 ROUND_TRIP_COUNT = 8
+# MIN_VISIT_COUNT visits suffice if the round trip is this multiple of a step and of MIN_DISTANT_SECONDS.
+CLEAR_DISTANCE_FACTOR = 4
+# A member with a shorter round trip is in every step, however short the steps are.
+MIN_DISTANT_SECONDS = 0.06
 # Fewer visits, such as the first ones on a new connection, say too little about a member's distance.
 MIN_VISIT_COUNT = 3
 # A round trip with an upload counts only from this round trip without one on. Between nearby hosts, a large
@@ -40,6 +44,12 @@ MAX_ROUND_TRIP_SECONDS = 2.0
 MAX_ALLOWANCE_COUNT = 3.0
 # A member with slow nodes is visited so rarely that its overruns take this fraction of the time.
 MAX_OVERRUN_SHARE = 0.15
+# The silence timeout is this multiple of a step, and of the longest delay of a completed visit. Such a delay
+# is forgotten over about DELAY_MEMORY_STEP_COUNT steps.
+SILENCE_FACTOR = 4
+DELAY_MEMORY_STEP_COUNT = 4096
+# Few visits show no rare delay. After this many, the timeout is still at least half of min_deadline_seconds.
+PRIOR_VISIT_COUNT = 4096
 # Timeouts alone raise the typical visit at most to this, or to this multiple of the last measured one. A
 # leader that has measured none takes the first value for it.
 MAX_PRESUMED_VISIT_SECONDS = 10.0
@@ -109,11 +119,22 @@ class DurationEstimate:
         self._overrun_history = np.zeros((0, HISTORY_LENGTH))
         self._spike_history = np.zeros((0, HISTORY_LENGTH))
         self._step_durations: deque[float] = deque(maxlen=RECENT_COUNT)
+        self._max_delay_seconds = 0.0
+        self._visit_count = 0
 
     @property
     def step_seconds(self) -> float:
         """How long a step takes that waits for no distant member."""
         return median_low(self._step_durations or [0.0])
+
+    @property
+    def silence_seconds(self) -> float:
+        """See StartStep, also for silence_fraction."""
+        return SILENCE_FACTOR * max(self.step_seconds, self._max_delay_seconds)
+
+    @property
+    def silence_fraction(self) -> float:
+        return PRIOR_VISIT_COUNT / (PRIOR_VISIT_COUNT + self._visit_count)
 
     def add_members(self, member_count: int) -> None:
         """Extend every array to member_count."""
@@ -129,7 +150,9 @@ class DurationEstimate:
 
     def estimate_distances(self, periods: Integers) -> Floats:
         """Return the round trips that may change periods, and NaN for a member that keeps its period."""
-        is_known = np.where(periods > 1, self.is_distance_known, self._round_trip_history[:, 0] > 0)
+        clear_seconds = CLEAR_DISTANCE_FACTOR * max(self.step_seconds, MIN_DISTANT_SECONDS)
+        needs_few_visits = (periods > 1) | (self.round_trip_seconds > clear_seconds)
+        is_known = np.where(needs_few_visits, self.is_distance_known, self._round_trip_history[:, 0] > 0)
         return np.where(is_known & (self.step_seconds > 0), self.round_trip_seconds, np.nan)
 
     def estimate_visit_seconds(self, periods: Integers) -> Floats:
@@ -154,6 +177,7 @@ class DurationEstimate:
         if not len(indexes):
             return
         is_measured = visits.round_trip_seconds > 0
+        self._record_delays(visits, is_measured & (self._round_trip_history[indexes, 0] > 0))
         self._has_vetoed[indexes] |= np.logical_not(visits.has_update)
         has_upload = is_measured & visits.has_update
         _append_column(self._upload_history, indexes[has_upload], visits.round_trip_seconds[has_upload])
@@ -192,6 +216,15 @@ class DurationEstimate:
             longest_seconds = float(np.max(round_trips + self.overrun_seconds[indexes]))
             own_seconds = min(step_seconds, (step_seconds - longest_seconds) / (1 - HIDDEN_SHARE))
             self._step_durations.append(max(own_seconds, self.typical_visit_seconds))
+
+    def _record_delays(self, visits: Visits, is_included: NDArray[np.bool_]) -> None:
+        """Any stall of a node, link or worker counts, because it could as well have delayed a pong."""
+        indexes = visits.member_indexes
+        usual_seconds = self.round_trip_seconds[indexes] + self._work_seconds[indexes] * visits.periods
+        longest_seconds = float(np.max(visits.visit_seconds - usual_seconds, initial=0, where=is_included))
+        self._max_delay_seconds *= 1 - 1 / DELAY_MEMORY_STEP_COUNT
+        self._max_delay_seconds = max(self._max_delay_seconds, longest_seconds)
+        self._visit_count += int(is_included.sum())
 
     def _record_typical_visit(
         self, visits: Visits, work_seconds: Floats, is_measured: NDArray[np.bool_]

@@ -11,12 +11,10 @@ seconds, each w[j] can be optimized by itself, and a bisection finds the price.
 import numpy as np
 
 from guildhall.accounting.manifest import MAX_PERIOD
-from guildhall.scheduling.durations import HIDDEN_SHARE, Floats, Integers
+from guildhall.scheduling.durations import HIDDEN_SHARE, MIN_DISTANT_SECONDS, Floats, Integers
 
 # Waiting for all distant members together may lengthen the average step by this fraction.
 WAIT_BUDGET = 1 / 16
-# A member with a shorter round trip is in every step, however short the steps are.
-MIN_DISTANT_SECONDS = 0.06
 # In every step, the members of period 1 supply at least this fraction of their quota beyond one sample.
 MIN_NEARBY_SHARE = 0.25
 # If the bounds on the periods cause a wait beyond the budget, this multiple of that wait is enough.

@@ -91,6 +91,7 @@ class WorkerServer:
         )
         self._trainer: EpochTrainer | None = None
         self._loading: asyncio.Task[None] | None = None
+        self._orchestrators: list[Connection] = []
         self._uploads: set[asyncio.Task[None]] = set()
         self._certificates = CertificateGuard(config, self._handle_connection)
         self._agent_channel = Channel(
@@ -195,14 +196,18 @@ class WorkerServer:
             trainer.perform_actions(trainer.shard.handle_reply(session, message, now))
 
     async def _serve_orchestrator(self, connection: Connection) -> None:
+        self._orchestrators.append(connection)
         try:
             await connection.dispatch_messages(
                 functools.partial(self._handle_orchestrator_message, connection)
             )
         finally:
+            self._orchestrators.remove(connection)
             if connection is self._core.leader_link:
                 self._core.leader_link = None
                 self._stop_training()
+                for standby in self._orchestrators:
+                    standby.send_message(step_messages.LeaderLost(self._core.epoch))
 
     def _handle_orchestrator_message(
         self, connection: Connection, message: step_messages.OrchestratorMessage

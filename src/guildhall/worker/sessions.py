@@ -37,6 +37,8 @@ class AgentSession:
     early_ping_identity: VisitIdentity | None = None
     early_ping_time: float = -math.inf
     awaits_early_pong: bool = False
+    # Of the ping that followed a visit beyond MAX_ROUND_TRIP_SECONDS, and so waited for no transfer.
+    idle_ping_time: float = -math.inf
     next_ping_time: float = 0.0
     pong_time: float = -math.inf
     # How long its latest FirstReply waited in the socket for this process.
@@ -45,7 +47,9 @@ class AgentSession:
     missed_timeout_seconds: float | None = None
     missed_step: float = -math.inf
     failure_time: float = 0.0
-    # Whether it answered again within PING_INTERVAL_SECONDS of that, so that it may never have stopped.
+    # When the failed request would have timed out, and whether it answered a ping before that. It may then
+    # never have stopped.
+    timeout_time: float = -math.inf
     was_failure_brief: bool = False
     consecutive_timeout_count: int = 0
     # What a protected node keeps from this session's messages, unless another worker has visited it since.
@@ -154,7 +158,7 @@ class SessionRegistry:
         session.consecutive_timeout_count += 1
         self.suspend_session(session, timeout_seconds, step, now)
 
-    def suspend_session(self, session: AgentSession, timeout_seconds: float, step: int, now: float) -> None:
+    def suspend_session(self, session: AgentSession, timeout_seconds: float, step: float, now: float) -> None:
         session.missed_timeout_seconds, session.missed_step = timeout_seconds, step
         session.failure_time = session.report_time = now
         if session.link in self.by_link:
@@ -172,8 +176,10 @@ class SessionRegistry:
             self.pong_delays.record_delay(max(0.0, seconds - queue_seconds - session.least_ping_seconds))
         session.distance_seconds = min(session.distance_seconds, seconds)
         if session.missed_timeout_seconds is None:
+            if send_time == session.idle_ping_time and seconds - queue_seconds > MAX_ROUND_TRIP_SECONDS:
+                self.suspend_session(session, PING_INTERVAL_SECONDS, session.visited_step, now)
             return
-        session.was_failure_brief = now < session.failure_time + PING_INTERVAL_SECONDS
+        session.was_failure_brief = now < session.timeout_time
         probation_seconds = min(self.member_count, MAX_PROBATION_PING_COUNT) * seconds
         if seconds < session.missed_timeout_seconds:
             session.missed_timeout_seconds = None

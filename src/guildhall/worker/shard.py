@@ -194,7 +194,7 @@ class Shard:
         actions = []
         for visit in list(self._running_visits.values()):
             actions += self._advance_visit(visit, visit.handle_timers(now), now)
-            if not visit.is_finished and visit.is_overdue(now, self._progress.grace_count):
+            if self._progress.is_closed and not visit.is_finished and visit.is_overdue(now):
                 visit.abandon_attempts(now)
                 actions += self._advance_visit(visit, [], now)
         return actions + self._report_progress(now)
@@ -203,8 +203,8 @@ class Shard:
         """Skip the reported visits. One whose node has answered a ping since then continues."""
         if not self._reported_count or message.key != self._plan.message.key:
             return []
-        self._progress.grace_count = message.grace_count
-        return [*self.handle_timers(now), RestartTimers()]
+        self._progress.is_closed = True
+        return self.handle_timers(now)
 
     def record_verdict(self, member_id: str, verdict: Verdict) -> None:
         self._decisions[member_id].verdict = verdict

@@ -145,17 +145,19 @@ class StartStep(Message, frozen=True):
     has_rotated_quotas: bool = False
     # By member index; empty without a session_key. See the entries' column norm_discount.
     norm_discounts: dict[int, int] = {}
-    # See scheduling.deadlines. 0 if the step cannot close early.
+    # See scheduling.deadlines. 0 if the step has no grace period.
     grace_fraction: float = 0.0
+    # The silence timeout is the longer of this, and of this fraction of the worker's min_deadline_seconds.
+    silence_seconds: float = 0.0
+    silence_fraction: float = 1.0
     # By the index of a member whose route has the worker: the step in which it was late. It appears once.
     late_steps: dict[int, int] = {}
 
 
 class CloseStep(Message, frozen=True):
-    """Skips each visit of the step once it has been overdue for grace_count grace periods."""
+    """Skips the visits of the step that are overdue."""
 
     key: StepKey
-    grace_count: int
 
 
 class StoreSteps(Message, frozen=True):
@@ -205,7 +207,7 @@ class WorkerStatus(Message, frozen=True):
 
 
 class ShardProgress(Message, frozen=True):
-    """Sent in a step that can close early, whenever all of the worker's unfinished visits are overdue."""
+    """Sent in a step with a grace period, whenever all of the worker's unfinished visits are overdue."""
 
     key: StepKey
     completed_count: int
@@ -263,6 +265,12 @@ class EpochFailed(Message, frozen=True):
     is_loss_undefined: bool = False
 
 
+class LeaderLost(Message, frozen=True):
+    """Sent to the other orchestrators when the connection of the leader of epoch has closed."""
+
+    epoch: int
+
+
 class StoreResult(Message, frozen=True):
     epoch: int
     request_id: int
@@ -287,4 +295,6 @@ OrchestratorMessage = (
     | TrainingMessage
     | StoreSteps
 )
-WorkerMessage = WorkerStatus | ShardProgress | ShardUpdate | ShardScores | EpochFailed | StoreResult
+WorkerMessage = (
+    WorkerStatus | ShardProgress | ShardUpdate | ShardScores | EpochFailed | LeaderLost | StoreResult
+)
