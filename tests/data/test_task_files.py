@@ -431,6 +431,10 @@ def test_duplicates_have_the_same_texts_and_targets(tmp_path):
     open_files(path := write_file(tmp_path / "rows.jsonl", format_json_lines(rows)), spec=SPEC)
     assert describe_usage(Catalog([path], SPEC, tmp_path / "cache")).split("; ") == [
         "10 samples from 15 rows in 1 file",
+        "rows of task='entities': 5",
+        "rows of task='codes': 3",
+        "rows of task='entailment': 3",
+        "rows of task='memory': 4",
         "duplicate samples left out: 4",
         "pairs left out because they exceed sequence_length=16: 1",
         "passages with an entity that cuts a word and so does not train: 1",

@@ -21,9 +21,7 @@ app = typer.Typer(add_completion=False, no_args_is_help=True, help="Register, ve
 def register_skill(
     client: Client,
     name: Annotated[str, typer.Argument(help="Unique in the cooperative, and permanent.")],
-    examples_file: Annotated[
-        Path, typer.Argument(help="Rows with text, task and label, or unlabelled text.")
-    ],
+    examples_file: Annotated[Path, typer.Argument(help="Examples in any format of training data.")],
     allow_small_probe: Annotated[
         bool,
         typer.Option("--allow-small-probe", help=f"Accept fewer than {RECOMMENDED_PROBE_SAMPLES} examples."),

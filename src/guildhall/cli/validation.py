@@ -25,9 +25,7 @@ HeldOutOption = Annotated[
 @pass_client
 def replace_validation_set(
     client: Client,
-    files: Annotated[
-        list[Path], typer.Argument(help="JSON Lines, CSV or Parquet with text, task and label.")
-    ],
+    files: Annotated[list[Path], typer.Argument(help="Examples in any format of training data.")],
     is_held_out: HeldOutOption = False,
     is_confirmed: YesOption = False,
     dialect: DialectOption = "auto",

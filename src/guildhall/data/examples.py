@@ -22,7 +22,7 @@ from guildhall.data.names import NameIndex
 from guildhall.data.paths import require_data_files
 from guildhall.data.readers.base import ExampleReader, Fit
 from guildhall.data.readers.labels import get_single_label
-from guildhall.data.rows import Values
+from guildhall.data.rows import COLUMN_NAMES, Values
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.data.version_4_tables import Version4TableParser
 from guildhall.errors import InvalidInputError
@@ -34,6 +34,9 @@ __all__ = ["Document", "Example"]
 MAX_EXAMPLE_COUNT = 1 << 20
 
 _KINDS_BY_FORMAT = {"conll": "token-tagging", "tmx": "pair-embedding"}
+_BASIC_NAMES = frozenset(COLUMN_NAMES)
+# Equal values of these types mean the same, unlike 1 and True. An ellipsis stands for an absent column.
+_KEY_TYPES = frozenset((str, int, type(None), type(...)))
 _MISSING_VALUES = ("NULL", "NA")
 
 
@@ -65,8 +68,17 @@ class ExampleParser:
             rows = parser.parse_rows(content)
         else:
             rows = parse_rows(content, layout, self._reader_version)
+        # Rows with only a text, a task and a label have few distinct meanings, so each is resolved once.
+        templates: dict[tuple[object, object], Document] = {}
         for end, line_index, values in rows:
-            yield end, line_index, self._parse_values(layout, values)
+            key, text = _split_basic_row(values)
+            if key in templates:
+                yield end, line_index, msgspec.structs.replace(templates[key], text=text)
+                continue
+            result = self._parse_values(layout, values)
+            if key and isinstance(result, Document) and not self._spec.has_task_heads:
+                templates[key] = result
+            yield end, line_index, result
 
     def read_layout(self, path: Path, dialect: str) -> FileLayout:
         """Raises InvalidInputError also if no task reads the file's format."""
@@ -180,6 +192,19 @@ class ExampleParser:
                 f"label of task={task.name!r} is missing; leave the task empty too for unlabelled text"
             )
         return Document(text, spec.text_task_index)
+
+
+def _split_basic_row(values: Values | str) -> tuple[tuple[object, object] | None, str]:
+    """Return the task and label as a key, and the text, if the row has nothing else and its text is valid."""
+    if isinstance(values, str) or not _BASIC_NAMES.issuperset(values):
+        return None, ""
+    key = task, label = values.get("task", ...), values.get("label", ...)
+    if type(task) not in _KEY_TYPES or type(label) not in _KEY_TYPES or values["text"] in _MISSING_VALUES:
+        return None, ""
+    try:
+        return key, get_text(values)
+    except InvalidInputError:
+        return None, ""
 
 
 def encode_examples(

@@ -127,6 +127,8 @@ class FileState(msgspec.Struct, frozen=True, array_like=True):
     dialect: str = "auto"
     # The layout of the last segment, if it has one.
     end_layout: FileLayout | None = None
+    # The valid rows by task index. Empty before reader version 4.
+    task_row_counts: dict[int, int] = {}
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -102,9 +102,11 @@ def _check_disclosure(config: AgentConfig) -> str:
         read_noise_key(config)
     if disclosure == Disclosure.PROTECTED:
         return SHARE_DISCLOSURE
+    # The node computes the gradient of task heads too, because their targets stay with it.
+    value_count = len(model.initial_weights) if model.spec.has_task_heads else model.encoder_parameter_count
     summary = (
         f"sends a task, a label and activations of shape {list(model.cut_shape)} per sample, "
-        f"and {model.encoder_parameter_count:,} gradient values per visit; "
+        f"and {value_count:,} gradient values per visit; "
         f'with disclosure="{disclosure}", {DISCLOSURE_RISKS[disclosure]}'
     )
     warnings = [f"{name}=true can reveal the text" for name, is_enabled in settings.items() if is_enabled]

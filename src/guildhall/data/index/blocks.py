@@ -2,6 +2,7 @@
 
 import hashlib
 import zlib
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
@@ -38,6 +39,7 @@ class IndexedChunk:
     source_hash: int
     line_count: int
     row_counts: RowCounts
+    task_row_counts: Counter[int]
     # Each with its line index within the chunk.
     invalid_rows: list[tuple[int, str]]
     blocks: NDArray[np.void]
@@ -55,13 +57,14 @@ def index_chunk(spec: ModelSpec, chunk: Chunk) -> IndexedChunk:
     # The number of passages before each offset at which a block may end.
     passage_ends: dict[int, int] = {}
     invalid_rows: list[tuple[int, str]] = []
-    valid_count = unlabelled_count = split_count = rejected_count = long_count = unaligned_count = 0
+    task_row_counts = [0] * len(spec.tasks)
+    unlabelled_count = split_count = rejected_count = long_count = unaligned_count = 0
     for end, line_index, result in parser.parse_chunk(chunk.content, layout):
         if isinstance(result, Document):
             reader = parser.readers[result.task_index]
             parts = reader.split_document(result)
             passages += parts
-            valid_count += 1
+            task_row_counts[result.task_index] += 1
             for part in parts:
                 try:
                     sample_count, has_lost_target = reader.inspect_passage(part)
@@ -90,7 +93,7 @@ def index_chunk(spec: ModelSpec, chunk: Chunk) -> IndexedChunk:
         source_hash=_hash_source(chunk),
         line_count=chunk.count_lines(),
         row_counts=RowCounts(
-            valid_count,
+            sum(task_row_counts),
             len(invalid_rows),
             unlabelled_count,
             split_count,
@@ -98,6 +101,7 @@ def index_chunk(spec: ModelSpec, chunk: Chunk) -> IndexedChunk:
             long_count,
             unaligned_count,
         ),
+        task_row_counts=Counter(dict(enumerate(task_row_counts))),
         invalid_rows=invalid_rows[:MAX_STORED_INVALID_ROWS],
         blocks=_describe_blocks(blocks),
         copied_data=b"".join(block for block, _ in blocks) if is_copied else b"",
@@ -130,7 +134,7 @@ def _hash_source(chunk: Chunk) -> int:
 
 def _describe_row(row: Values | str) -> bytes:
     """Omit the columns whose presence depends on the model."""
-    return ascii(row if isinstance(row, str) else [row.get(name) for name in COLUMN_NAMES]).encode()
+    return ascii(row if isinstance(row, str) else [*map(row.get, COLUMN_NAMES)]).encode()
 
 
 def _hash_keys(keys: Iterable[bytes]) -> Hashes:

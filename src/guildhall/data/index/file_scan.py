@@ -2,6 +2,7 @@
 
 import functools
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import BrokenExecutor, Executor, Future
 from pathlib import Path
@@ -154,6 +155,7 @@ class FileScan:
             end=chunk.end,
             line_count=line_count + chunk.line_count,
             row_counts=counts,
+            task_row_counts=dict(Counter(state.task_row_counts) + chunk.task_row_counts),
             invalid_rows=(state.invalid_rows + invalid_rows)[:MAX_STORED_INVALID_ROWS],
         )
         self._withheld_chunks.append(chunk)

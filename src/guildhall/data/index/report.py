@@ -1,6 +1,7 @@
 """Tells a member how its files are used. Nothing here quotes their content."""
 
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 
 from guildhall.data.examples import describe_location
@@ -15,7 +16,11 @@ PROGRESS_INTERVAL_SECONDS = 10.0
 def describe_usage(catalog: Catalog) -> str:
     states = catalog.files.values()
     counts = sum((state.row_counts for state in states), RowCounts())
+    # With several kinds, a row's columns or its file's format can decide its task.
+    task_row_counts = sum((Counter(state.task_row_counts) for state in states), Counter[int]())
+    tasks = catalog.spec.tasks if catalog.spec.has_task_heads else ()
     details = {
+        **{f"rows of task={task.name!r}": task_row_counts[index] for index, task in enumerate(tasks)},
         f"rows split at sequence_length={catalog.spec.sequence_length}": counts.split,
         "duplicate samples left out": sum(segment.duplicate_sample_count for segment in catalog.segments),
         "invalid rows left out": counts.invalid,
