@@ -17,7 +17,7 @@ from experiments.protected_updates import add_supplementary_noise, create_direct
 from experiments.scoring import Scorer, ScoringInputs
 from experiments.shard import create_passes, create_shard, visit_member
 from guildhall.accounting.control import apply_events
-from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
+from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts, has_free_norm_discount
 from guildhall.accounting.entries import Entries, Reason
 from guildhall.accounting.events import Change, Event
 from guildhall.accounting.noise_floor import count_floor_samples
@@ -82,6 +82,7 @@ class StepPlan(UpdateParameters):
     late_ids: frozenset[str]
     # The result of create_directions, if any member is protected.
     directions: Vector | None
+    head_factors: tuple[float, ...]
 
 
 @dataclass(frozen=True)
@@ -151,13 +152,17 @@ class Trainer:
         order = np.argsort(entries["member_index"])
         entries = entries[order]
         inputs = plan.control.pay_rules, allocate_batch(plan.control), plan.checkpoint.standings
-        entries["norm_discount"] = compute_norm_discounts(*inputs) * entries["is_protected"]
+        entries["norm_discount"] = compute_norm_discounts(*inputs) * has_free_norm_discount(
+            plan.control.manifest.model, entries
+        )
         self._inspector.write_evidence(entries)
         pool = self._cooperative.validation.batch
         pool_sketches = sketch_validation_samples(self._cooperative.model, plan.weights, pool, step)
         self._inspector.add_sketches(b"".join(shard.sketches for shard in shards), entries, plan.control)
         self._inspector.add_validation_sketches(pool_sketches)
-        self._inspector.add_scores(entries, self._run_control_visits(plan), plan.control, plan.learning_rate)
+        self._inspector.add_scores(
+            entries, self._run_control_visits(plan), plan.control, plan.learning_rate, plan.head_factors
+        )
         total = np.sum([shard.update_sum for shard in shards], axis=0)
         generator = np.random.default_rng([self.control.manifest.seed, step])
         supplements = add_supplementary_noise(
@@ -208,7 +213,7 @@ class Trainer:
         if self.protected_ids:
             seeds = [derive_seed("curvature", step, index) for index in range(CURVATURE_DIRECTION_COUNT)]
             label_direction = labels.compute_label_direction(
-                model, self.weights, scale, learning_rate, batch_size
+                model, self.weights, scale, learning_rate, batch_size, self._inspector.head_factors
             )
             directions = create_directions(model, self.weights, scoring, seeds, label_direction)
         return StepPlan(
@@ -231,6 +236,7 @@ class Trainer:
             protected_ids=frozenset(self.protected_ids),
             late_ids=frozenset(self.late_ids),
             directions=directions,
+            head_factors=self._inspector.head_factors,
         )
 
 
@@ -345,6 +351,7 @@ def _create_message(plan: StepPlan) -> StartStep:
         validation_draw=None,
         batch_size=plan.batch_size,
         typical_visit_seconds=1.0,
+        head_factors=plan.head_factors,
         reasons={
             member.index: find_reason_without_visit(plan.control, member, plan.step, period)
             or Reason.LATE * (member.member_id in plan.late_ids)

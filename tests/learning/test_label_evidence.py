@@ -71,3 +71,34 @@ def test_evidence_waits_for_an_applied_entry():
     statuses = np.where(np.arange(40)[:, None] == 20, Status.VETOED, Status.APPLIED)
     weights = collect_evidence(label_product=[0], status=statuses)["label_weight"][19:23, 0]
     assert weights.tolist() == [10 * UNIT, 0, 10 * UNIT, 10 * UNIT]
+
+
+def collect_head_evidence(gaps, random_scores, member_tasks, are_wrong, sample_count=32, cosine=0):
+    """Each member has one task. Wrong labels have the product and the score of that task's random control."""
+    generator, tester = np.random.default_rng(0), LabelTester()
+    entries = create_entries(80 * len(member_tasks)).reshape(80, -1)
+    entries["member_index"], entries["status"] = np.arange(len(member_tasks)), Status.APPLIED
+    entries["sample_count"], entries["has_noise"] = sample_count, 1
+    clipping = np.sqrt(1 + cosine * (sample_count / 8 - 1))
+    entries["score"] = np.take(random_scores, member_tasks) * sample_count / clipping
+    for step, step_entries in enumerate(entries):
+        factors, task = tester.head_factors, step % len(gaps)
+        products = np.pad(factors, (0, len(gaps) - len(factors))) * gaps / clipping
+        step_entries["label_product"] = products[member_tasks] * are_wrong
+        tester.write_evidence(step_entries)
+        values = generator.normal([0, gaps[task], random_scores[task]], 50)
+        controls = LabelControls(*values, 0.25, 1, cosine, task)
+        tester.add_step(step_entries, [controls], np.ones(len(member_tasks)), factors)
+    return entries, tester.head_factors
+
+
+def test_wrong_labels_of_each_learned_head_count_equally():
+    entries, factors = collect_head_evidence([1000, 6000, 0], [-100, -9000, 0], [0, 1, 0, 1], [1, 1, 0, 0])
+    assert compute_fractions(entries) == pytest.approx([1, 1, 0, 0], abs=0.1)
+    assert factors[2] == 0
+
+
+def test_clipping_of_a_large_visit_follows_the_cosine_of_the_controls():
+    entries, _ = collect_head_evidence([4000], [0], [0, 0], [1, 0], sample_count=256, cosine=0.8)
+    assert compute_fractions(entries) == pytest.approx([1, 0], abs=0.1)
+    assert entries["label_weight"][-1, 0] > UNIT * MAX_LABEL_SAMPLES / 2

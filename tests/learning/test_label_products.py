@@ -15,6 +15,7 @@ from guildhall.models.factory import build_model
 from tests.support.architectures import create_convolutional_model
 from tests.support.masked_tokens import MASKED_SPEC
 from tests.support.models import create_small_spec
+from tests.support.task_kinds import MIXED_SPEC
 
 RATES = labels.StepRates(TrainingPolicy(clip_factor=1e9), 0.003, 256)
 
@@ -88,3 +89,25 @@ def test_diverged_model_has_no_controls():
     batch, ones = create_validation_set(model.spec, 0, 8), np.ones(model.parameter_count, np.float32)
     assert labels.run_control_visits(model, model.initial_weights, ones, RATES, batch, ones, 0)
     assert labels.run_control_visits(model, np.nan * ones, ones, RATES, batch, ones, 0) is None
+
+
+def test_controls_of_a_model_with_task_heads_cover_each_task_that_has_targets():
+    model, pool = build_model(MIXED_SPEC), create_validation_set(MIXED_SPEC, 0, 256)
+    ones, results = np.ones(model.parameter_count, np.float32), {}
+    for seed in range(24):
+        batch = labels.choose_control_rows(model, pool, pool, np.zeros(len(pool)), None, seed)
+        controls = labels.run_control_visits(model, model.initial_weights, ones, RATES, batch, ones, seed)
+        results[controls.task_index] = controls
+        assert set(batch.tasks) == {controls.task_index}
+    assert results.keys() == set(range(len(MIXED_SPEC.tasks))) - {MIXED_SPEC.text_task_index}
+    assert all(each.true_product != each.random_product for each in results.values())
+
+
+def test_direction_has_each_head_in_proportion_to_its_factor():
+    model = build_model(MIXED_SPEC)
+    scale = np.ones(model.parameter_count, np.float32)
+    direction = labels.compute_label_direction(
+        model, model.initial_weights, scale, *RATES[1:], (0, 3, 0, 0, 0, 4)
+    )
+    norms = [np.linalg.norm(direction[indexes]) for indexes in labels.list_head_parameters(model)]
+    assert norms / np.linalg.norm(direction) == pytest.approx([0, 0.6, 0, 0, 0, 0.8, 0], abs=1e-6)

@@ -26,11 +26,13 @@ class CentralizedModel(ReferenceModel):
 
     def repeat_visit(self, weights, batch, manifest_seed, step, row):
         """Return the gradient of the entry row, with the rounding that it records, and its Alternatives."""
+        seed = derive_visit_seed(manifest_seed, step, int(row["member_index"]))
         if row["codec"] not in (Codec.INT8_SPLIT, Codec.INT8_LOCAL):
-            return self.sum_gradients(weights, batch), Alternatives()
+            return self.sum_gradients(
+                weights, batch, seed if self._spec.has_task_heads else None
+            ), Alternatives()
         lengths = [parameter.numel() for parameter in self._parameters]
         node_weights = round_weights(weights, lengths, manifest_seed, step)
-        seed = derive_visit_seed(manifest_seed, step, int(row["member_index"]))
         parts = self.compute_gradient_parts(
             weights, node_weights, batch, seed, row["codec"] == Codec.INT8_LOCAL
         )

@@ -1,7 +1,10 @@
 """The fraction by which each member's next update shrinks. See journal/pay-limits.md."""
 
 import numpy as np
+from numpy.typing import NDArray
 
+from guildhall.accounting.entries import Entries
+from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import Allocation
 from guildhall.accounting.standings import UNIT, Integers
@@ -54,6 +57,14 @@ def compute_norm_discounts(
     """
     discounts = compute_discounts(rules, allocation, standings, steps_ahead)
     return discounts - compute_discounts(rules, allocation, standings, steps_ahead, ignores_norms=True)
+
+
+def has_free_norm_discount(spec: ModelSpec, entries: Entries) -> NDArray[np.bool_]:
+    """Return which entries record the result of compute_norm_discounts, and so lose no pay by it.
+
+    With task heads, no update has a trunk part, and the norms of honest updates differ between kinds.
+    """
+    return np.asarray((entries["is_protected"] > 0) | spec.has_task_heads)
 
 
 def _apply_minimum(ratios: Integers, min_percent: int) -> Integers:

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
+from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts, has_free_norm_discount
 from guildhall.accounting.entries import Entries, create_entries
 from guildhall.accounting.events import PayRulesAdopted
 from guildhall.accounting.legacy_discounts import LegacyDiscounts
@@ -74,7 +74,7 @@ class PayAuditor:
             expected_columns = {
                 "discount": compute_discounts(*terms, self._standings),
                 "norm_discount": compute_norm_discounts(*terms, self._standings)
-                * (entries["is_protected"] > 0),
+                * has_free_norm_discount(control.manifest.model, entries),
             }
             self._standings = advance_standings(self._standings, entries)
         for name, expected in expected_columns.items():

@@ -82,6 +82,8 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     backends: tuple[str, ...] = ()
     # The model changes by exactly the applied updates plus this. Empty before format version 5.
     supplementary_noise: tuple[SupplementaryNoise, ...] = ()
+    # With task heads, each head's share of the direction of the entries' label products.
+    head_factors: tuple[float, ...] = ()
     # The output of encode_entries.
     entries: bytes
 

@@ -55,6 +55,10 @@ class LabelControls(NamedTuple):
     # Relative to the norm limit of an update without noise.
     true_norm: float
     random_norm: float
+    # Of two visits with random labels. Only a model with task heads measures it.
+    random_cosine: float = 1 / 17
+    # With task heads, the samples have this task, and the products are with the direction of its head alone.
+    task_index: int = 0
 
 
 def advance_standings(standings: FlatRows, entries: Entries) -> FlatRows:

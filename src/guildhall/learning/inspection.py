@@ -46,10 +46,23 @@ class SampleInspector:
         self._random_words = RandomWordDetector()
         self._labels = LabelTester()
 
+    @property
+    def head_factors(self) -> tuple[float, ...]:
+        return self._labels.head_factors
+
     def add_scores(
-        self, entries: Entries, controls: Iterable[LabelControls], control: ControlState, learning_rate: float
+        self,
+        entries: Entries,
+        controls: Iterable[LabelControls],
+        control: ControlState,
+        learning_rate: float,
+        head_factors: tuple[float, ...] = (),
     ) -> None:
-        self._labels.add_step(entries, controls, compute_limit_ratios(entries, control, learning_rate))
+        """head_factors are those with which the step was planned."""
+        limit_ratios = compute_limit_ratios(entries, control, learning_rate)
+        self._labels.add_step(
+            entries, controls, limit_ratios, head_factors if control.manifest.model.has_task_heads else None
+        )
 
     def add_validation_sketches(self, data: bytes) -> None:
         """data is a result of sketch_validation_samples. It takes effect with the next add_sketches."""

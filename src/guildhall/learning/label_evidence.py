@@ -1,6 +1,7 @@
 """Compares label products with those of the control visits. No I/O; see journal/label-test.md."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,10 +19,13 @@ CONTROL_SAMPLE_COUNT = 8
 # The controls' means and variances cover this many of the latest pairs, and are unused below the minimum.
 CONTROL_PAIR_COUNT = 24
 MIN_CONTROL_PAIR_COUNT = 8
-# The gradients of wrong labels share a direction, which has half of the squared norm of this many samples. A
-# large visit is therefore clipped more than a control. The maximum bounds the error of that estimate.
-ALIGNED_SAMPLE_COUNT = 128
+# The gradients of wrong labels share a direction, so a large visit is clipped more than a control. Counting
+# at most this many samples bounds the error of that estimate.
 MAX_ALIGNED_SAMPLE_COUNT = 256
+# With task heads, a task is tested once its controls differ by this many standard errors, and by this
+# fraction of the noise of one sample. A smaller gap would take a large factor, and so drown the other tasks.
+MIN_GAP_ERROR_COUNT = 3
+MIN_GAP_FRACTION = 0.25
 # Bounds the fraction of wrong labels that one visit can show, in either direction.
 MAX_FRACTION = 3
 # Labels that the model has never learned have the product of wrong ones, but score higher. They count as
@@ -34,27 +38,62 @@ _MEMBER_DTYPE = np.dtype(
 )
 
 
+class _Summary(NamedTuple):
+    """The controls, clipped like each visit of a step. The last axis of each field is that of the visits."""
+
+    # Of the true product, the random product and the random score, for one sample.
+    means: Floats
+    variances: Floats
+    true_levels: Floats
+    gaps: Floats
+    gap_errors: Floats
+
+
 class LabelTester:
     def __init__(self) -> None:
-        self._controls: list[LabelControls] = []
+        # For the next steps' label direction. They give each tested task's head the same gap.
+        self.head_factors: tuple[float, ...] = ()
+        # By task index. A model without task heads has only index 0.
+        self._controls: dict[int, list[LabelControls]] = {}
         # By member index. The label columns are those that write_evidence has not yet written.
         self._members = np.zeros(0, _MEMBER_DTYPE)
 
-    def add_step(self, entries: Entries, controls: Iterable[LabelControls], limit_ratios: Floats) -> None:
-        """entries have their scores, and limit_ratios are their results of compute_limit_ratios."""
-        self._controls = [*self._controls, *controls][-CONTROL_PAIR_COUNT:]
+    def add_step(
+        self,
+        entries: Entries,
+        controls: Iterable[LabelControls],
+        limit_ratios: Floats,
+        head_factors: Sequence[float] | None = None,
+    ) -> None:
+        """entries have their scores, and limit_ratios are their results of compute_limit_ratios.
+
+        head_factors are those of the step's label direction, or None for a model without task heads.
+        """
+        for pair in controls:
+            pairs = [*self._controls.get(pair.task_index, ()), pair]
+            self._controls[pair.task_index] = pairs[-CONTROL_PAIR_COUNT:]
         is_applied = entries["status"] == Status.APPLIED
-        if len(self._controls) < MIN_CONTROL_PAIR_COUNT or not is_applied.any():
+        if not is_applied.any():
             return
         applied = entries[is_applied]
         sample_counts = count_used_samples(applied).clip(1)
-        means, variances = self._summarize_controls(limit_ratios[is_applied], sample_counts)
-        # An underconfident model has a negative level, above which would be any data that it does not know.
-        true_levels = means[0].clip(0)
-        gaps = (means[1] - true_levels).clip(1)
-        gap_errors = np.sqrt((variances[0] + variances[1]) / CONTROL_SAMPLE_COUNT / len(self._controls))
+        summaries = {
+            index: _summarize_controls(pairs, limit_ratios[is_applied], sample_counts)
+            for index, pairs in self._controls.items()
+            if len(pairs) >= MIN_CONTROL_PAIR_COUNT
+        }
         # The controls lack a member's noise.
         noise_variances = UNIT**2 * applied["has_noise"].astype(np.float64)
+        summary = summaries.get(0)
+        if head_factors is not None:
+            # The factors divide the gap among the heads. In return, a large visit's noise averages out.
+            noise_fractions = MAX_LABEL_SAMPLES / sample_counts.clip(MAX_LABEL_SAMPLES)
+            noise_variances *= noise_fractions
+            self.head_factors = _choose_head_factors(summaries, noise_fractions)
+            summary = _combine_heads(summaries, head_factors)
+        if summary is None:
+            return
+        means, variances, true_levels, gaps, gap_errors = summary
         sample_weights = np.minimum(
             1, (gaps - gap_errors - 1).clip(0) ** 2 / (variances[0] + noise_variances + 1)
         )
@@ -94,23 +133,55 @@ class LabelTester:
             entries[name][is_written] = self._members[name][indexes]
             self._members[name][indexes] = 0
 
-    def _summarize_controls(
-        self, limit_ratios: Floats, sample_counts: NDArray[np.uint16]
-    ) -> tuple[Floats, Floats]:
-        """Return the means and variances of the controls' products and score, clipped like each visit."""
-        controls = np.transpose(self._controls)[:, None]
-        growths = (ALIGNED_SAMPLE_COUNT + sample_counts.clip(max=MAX_ALIGNED_SAMPLE_COUNT)) / (
-            ALIGNED_SAMPLE_COUNT + CONTROL_SAMPLE_COUNT
-        )
-        random_limits = limit_ratios / np.sqrt(growths)
-        limits = np.stack([limit_ratios, random_limits, random_limits])[:, :, None]
-        values = controls[:3] / np.maximum(1, controls[[3, 4, 4]] / limits)
-        return values.mean(2), CONTROL_SAMPLE_COUNT * values.var(2, ddof=1)
-
     def _read_members(self, indexes: IntArray) -> NDArray[np.void]:
         if (missing_count := int(indexes.max(initial=0)) + 1 - len(self._members)) > 0:
             self._members = np.concatenate([self._members, np.zeros(missing_count, _MEMBER_DTYPE)])
         return self._members[indexes]
+
+
+def _summarize_controls(
+    pairs: list[LabelControls], limit_ratios: Floats, sample_counts: NDArray[np.uint16]
+) -> _Summary:
+    controls = np.transpose(pairs)[:, None]
+    visit_counts = sample_counts.clip(max=MAX_ALIGNED_SAMPLE_COUNT) / CONTROL_SAMPLE_COUNT
+    growths = 1 + controls[5].mean().clip(0, 1) * (visit_counts - 1)
+    random_limits = limit_ratios / np.sqrt(growths)
+    limits = np.stack([limit_ratios, random_limits, random_limits])[:, :, None]
+    values = controls[:3] / np.maximum(1, controls[[3, 4, 4]] / limits)
+    means, variances = values.mean(2), CONTROL_SAMPLE_COUNT * values.var(2, ddof=1)
+    # An underconfident model has a negative level, above which would be any data that it does not know.
+    true_levels = means[0].clip(0)
+    gap_errors = np.sqrt((variances[0] + variances[1]) / CONTROL_SAMPLE_COUNT / len(pairs))
+    return _Summary(means, variances, true_levels, (means[1] - true_levels).clip(1), gap_errors)
+
+
+def _choose_head_factors(summaries: dict[int, _Summary], noise_fractions: Floats) -> tuple[float, ...]:
+    """The gaps are those of the median visit. A task that the model has not learned has none."""
+    factors = np.zeros(max(summaries, default=-1) + 1)
+    min_gap = MIN_GAP_FRACTION * UNIT * np.sqrt(np.median(noise_fractions))
+    for index, summary in summaries.items():
+        if (gap := np.median(summary.gaps)) > max(
+            min_gap, MIN_GAP_ERROR_COUNT * np.median(summary.gap_errors)
+        ):
+            factors[index] = 1 / gap
+    return tuple((factors / (np.linalg.norm(factors) or 1)).tolist())
+
+
+def _combine_heads(summaries: dict[int, _Summary], head_factors: Sequence[float]) -> _Summary | None:
+    """A member's task is unknown, so the level and the errors are those of the task that has the highest."""
+    indexes = [index for index, factor in enumerate(head_factors) if factor and index in summaries]
+    if not indexes:
+        return None
+    factors = np.array(head_factors)[indexes, None]
+    means, variances, true_levels, gaps, gap_errors = map(
+        np.array, zip(*(summaries[i] for i in indexes), strict=True)
+    )
+    # Only the products have factors. A member must outscore the random labels of every task.
+    best_index = np.median(means[:, 2], axis=1).argmax()
+    variances[best_index, :2] = (factors[:, None] ** 2 * variances[:, :2]).max(0)
+    true_level = (factors * true_levels).max(0)
+    gap = ((factors * (true_levels + gaps)).mean(0) - true_level).clip(1)
+    return _Summary(means[best_index], variances[best_index], true_level, gap, (factors * gap_errors).max(0))
 
 
 def compute_limit_ratios(entries: Entries, control: ControlState, learning_rate: float) -> Floats:

@@ -301,7 +301,11 @@ class Pipeline:
     def _send_plan(self, pin: Pin, now: float) -> list[Send]:
         membership = self.membership
         plan = self._planner.build_plan(
-            self.next_step, self.committed.head.model_version, self._get_reduced_state(), now
+            self.next_step,
+            self.committed.head.model_version,
+            self._get_reduced_state(),
+            now,
+            self._inspector.head_factors,
         )
         if not self._pending:
             self._progress_time = now

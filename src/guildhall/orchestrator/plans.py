@@ -55,7 +55,12 @@ class Planner:
         self._backlog_claims: dict[int, Integers] = {}
 
     def build_plan(
-        self, step: int, committed_version: int, reduced: tuple[int, PlannerState], now: float
+        self,
+        step: int,
+        committed_version: int,
+        reduced: tuple[int, PlannerState],
+        now: float,
+        head_factors: tuple[float, ...] = (),
     ) -> Plan:
         """reduced is the latest model version whose entries are known, with its state."""
         control = self._membership.control
@@ -93,6 +98,7 @@ class Planner:
         norm_discounts = np.zeros_like(discounts)
         if noise.session_key:
             is_local |= nodes.has_share_node
+        if noise.session_key or control.manifest.model.has_task_heads:
             norm_discounts[indexes] = compute_norm_discounts(*inputs)
         batch_size = int(table.quotas.sum())
         mean_quota = batch_size / max(1, int(np.count_nonzero(table.quotas)))
@@ -111,6 +117,7 @@ class Planner:
             typical_visit_size=estimate.typical_visit_size,
             scores_first=step < self._membership.pool.scores_first_end_step,
             has_rotated_quotas=has_rotated_quotas,
+            head_factors=head_factors,
             grace_fraction=compute_grace_fraction(int(is_visited.sum())),
             silence_seconds=estimate.silence_seconds,
             silence_fraction=estimate.silence_fraction,
@@ -140,7 +147,7 @@ def divide_plan(plan: Plan, membership: Membership, late_steps: dict[int, int]) 
         for name in membership.routes.get(table.members[index].member_id, ()):
             late_parts.setdefault(name, {})[index] = step
     columns = {name: np.asarray(memoryview(getattr(plan, name))) for name in _MEMBER_FIELDS}
-    if plan.message.session_key:
+    if plan.norm_discounts.any():
         columns["norm_discounts"] = plan.norm_discounts
 
     def count_skills(names: tuple[str, ...]) -> Counter[str]:

@@ -201,7 +201,9 @@ class PendingStep:
         """Call this after write_scores."""
         inspector.add_validation_sketches(b"".join(each.validation_sketches for each in self._host_results))
         controls = (pair for result in self._host_results for pair in result.label_controls)
-        inspector.add_scores(self.entries, controls, self._pin.control, self._message.learning_rate)
+        inspector.add_scores(
+            self.entries, controls, self._pin.control, self._message.learning_rate, self._message.head_factors
+        )
 
     def write_scores(self) -> None:
         """Complete entries. Call this once is_scored, before create_draft."""
@@ -223,6 +225,7 @@ class PendingStep:
             control_sequence=control.sequence,
             events=self._pin.events,
             timestamp=self._pin.unix_time,
+            head_factors=self._message.head_factors,
             has_rotated_quotas=self._message.has_rotated_quotas,
             batch_size=self._message.batch_size,
             learning_rate=self._message.learning_rate,

@@ -94,7 +94,12 @@ class HostCoordinator:
         if message.session_key:
             scale = compute_scale(plan.control.policy, parent.value.second_moment)
             direction = compute_label_direction(
-                self._model, parent.value.weights, scale, message.learning_rate, plan.batch_size
+                self._model,
+                parent.value.weights,
+                scale,
+                message.learning_rate,
+                plan.batch_size,
+                message.head_factors,
             )
         baseline = await self._evaluations.create_baseline(
             plan.control, plan.step, parent, message.validation_draw, direction

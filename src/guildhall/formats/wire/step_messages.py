@@ -143,7 +143,8 @@ class StartStep(Message, frozen=True):
     scores_first: bool = False
     # See StepRecord.
     has_rotated_quotas: bool = False
-    # By member index; empty without a session_key. See the entries' column norm_discount.
+    head_factors: tuple[float, ...] = ()
+    # By member index; empty if all are 0. See the entries' column norm_discount.
     norm_discounts: dict[int, int] = {}
     # See scheduling.deadlines. 0 if the step has no grace period.
     grace_fraction: float = 0.0
