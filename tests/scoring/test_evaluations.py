@@ -21,7 +21,7 @@ from guildhall.errors import NotFoundError, UnavailableError
 from guildhall.formats.wire.step_messages import HostLayout
 from guildhall.learning.validation_pool import select_samples
 from guildhall.scoring.assets import create_asset_loader
-from guildhall.scoring.evaluations import HostEvaluations
+from guildhall.scoring.evaluations import DirectionRequest, HostEvaluations
 from guildhall.scoring.jobs import evaluate_skill_rule
 from guildhall.scoring.probe_exchange import ProbeExchange
 from guildhall.scoring.probes import HostProbes
@@ -329,3 +329,19 @@ async def test_rule_does_not_wait_for_the_probe_of_another_skill():
     assert not waiting.done()
     arrivals["second"].set_result(None)
     assert (await waiting).reason == Reason.RULE_ERROR
+
+
+@run_async
+async def test_host_with_many_visits_has_its_directions_before_another_host_starts():
+    control, results = create_control(1), [asyncio.Queue() for _ in range(2)]
+
+    def start_baseline(host, batch_size, queue):
+        request = DirectionRequest(np.ones_like(WEIGHTS), batch_size, queue.put_nowait)
+        return asyncio.create_task(host.evaluations.create_baseline(control, 0, host.parent, None, request))
+
+    first, second = create_hosts(2)
+    first_baseline = start_baseline(first, 2 * SAMPLE_COUNT, results[0])
+    own_directions = await asyncio.wait_for(results[0].get(), 60)
+    assert not first_baseline.done()
+    await asyncio.gather(first_baseline, start_baseline(second, SAMPLE_COUNT, results[1]))
+    assert own_directions == pytest.approx(results[1].get_nowait(), abs=1e-6)

@@ -3,6 +3,8 @@
 import asyncio
 import itertools
 import math
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -26,9 +28,17 @@ from guildhall.scoring.draws import DrawnSamples, PoolSampler
 from guildhall.scoring.jobs import SharedBaseline
 from guildhall.scoring.pipes import Priority
 from guildhall.scoring.service import ScoringService
+from guildhall.system.exception_groups import raise_first_error
 
 # A host that evaluates part of a draw sends gradients, so a small model's draw is divided among few hosts.
 MIN_DRAW_JOBS_PER_HOST = 4
+
+
+class DirectionRequest(NamedTuple):
+    label_direction: Vector
+    batch_size: int
+    # Receives the result of stack_directions and then label_direction. Shares wait only for these.
+    publish_directions: Callable[[Vector], None]
 
 
 class HostEvaluations:
@@ -45,41 +55,28 @@ class HostEvaluations:
         step: int,
         parent: Shared[ModelState],
         draw: ValidationDraw | None,
-        label_direction: Vector | None = None,
+        request: DirectionRequest | None = None,
     ) -> SharedBaseline:
         """Every host must call this for every step, in order, because the hosts divide the draw.
 
-        label_direction is set if the step has protected updates.
+        request is set if the step has protected updates.
         """
         arena = self._scoring.arena
         drawn = self._weight_tasks(control, await self._sampler.draw_samples(control.validation_set, draw))
-        # Shares wait for the directions. On one host, the probes' longer path through the nodes goes first.
-        is_urgent = label_direction is not None and self._collective.host_count > 1
-        priority = Priority.URGENT if is_urgent else Priority.NORMAL
-        evaluation = await self._evaluate_draw(step, parent, drawn, priority)
-        drawn.report_losses(evaluation.losses)
-        draw_weights = drawn.weights.value if drawn.weights else None
-        subset = choose_scoring_subset(control, step, drawn.samples.value, evaluation.losses, draw_weights)
-        shared_evaluation = arena.share_value(evaluation)
-        arguments = parent, drawn.samples, shared_evaluation, subset, drawn.weights
-        baseline = self._queue.run_shared_job(priority, jobs.create_baseline, *arguments)
-        if label_direction is None:
-            return SharedBaseline(
-                drawn.samples, arena.copy_value(await baseline), drawn.rows, shared_evaluation
-            )
-        # All hosts use the same seeds, so that a member's host does not affect its score.
-        seeds = [derive_seed("curvature", step, index) for index in range(CURVATURE_DIRECTION_COUNT)]
-        inputs = parent, drawn.samples, arena.share_value(evaluation.losses), drawn.weights
-        curvatures = asyncio.gather(
-            *(self._queue.run_shared_job(priority, jobs.evaluate_curvature, *inputs, each) for each in seeds)
-        )
-        scoring_baseline, rows = await asyncio.gather(baseline, curvatures)
-        directions = arena.share_value(
-            stack_directions(evaluation, [*(row.value for row in rows), label_direction])
-        )
-        return SharedBaseline(
-            drawn.samples, arena.copy_value(scoring_baseline), drawn.rows, shared_evaluation, directions
-        )
+        with raise_first_error():
+            async with asyncio.TaskGroup() as tasks:
+                evaluating = tasks.create_task(self._evaluate_draw(step, parent, drawn))
+                if request:
+                    tasks.create_task(self._create_directions(step, parent, drawn, evaluating, request))
+                evaluation = await evaluating
+                drawn.report_losses(evaluation.losses)
+                weights = drawn.weights.value if drawn.weights else None
+                subset = choose_scoring_subset(control, step, drawn.samples.value, evaluation.losses, weights)
+                shared_evaluation = arena.share_value(evaluation)
+                arguments = parent, drawn.samples, shared_evaluation, subset, drawn.weights
+                job = self._queue.run_shared_job(Priority.NORMAL, jobs.create_baseline, *arguments)
+                baseline = arena.copy_value(await job)
+        return SharedBaseline(drawn.samples, baseline, drawn.rows, shared_evaluation)
 
     async def compute_held_out_loss(
         self, control: ControlState, step: int, model: Shared[ModelState]
@@ -148,12 +145,41 @@ class HostEvaluations:
     def _is_assigned_to_host(self, step: int) -> bool:
         return step % self._collective.host_count == self._collective.host_index
 
-    async def _evaluate_draw(
-        self, step: int, parent: Shared[ModelState], drawn: DrawnSamples, priority: Priority
-    ) -> DrawEvaluation:
-        collective = self._collective
+    async def _create_directions(
+        self,
+        step: int,
+        parent: Shared[ModelState],
+        drawn: DrawnSamples,
+        evaluating: Awaitable[DrawEvaluation],
+        request: DirectionRequest,
+    ) -> None:
+        arena = self._scoring.arena
+        # Other hosts' parts arrive behind the visits' traffic, so a host with many visits does not wait.
+        if 1 < self._collective.host_count <= request.batch_size / len(drawn.samples.value):
+            totals = await self._evaluate_parts(parent, drawn, self._split_draw(drawn), Priority.URGENT)
+            evaluation = totals.create_evaluation()
+        else:
+            evaluation = await evaluating
+        # All hosts use the same seeds, so that a member's host does not affect its score.
+        seeds = [derive_seed("curvature", step, index) for index in range(CURVATURE_DIRECTION_COUNT)]
+        inputs = parent, drawn.samples, arena.share_value(evaluation.losses), drawn.weights
+        rows = await asyncio.gather(
+            *(
+                self._queue.run_shared_job(Priority.NORMAL, jobs.evaluate_curvature, *inputs, each)
+                for each in seeds
+            )
+        )
+        further_rows = [*(row.value for row in rows), request.label_direction]
+        request.publish_directions(stack_directions(evaluation, further_rows))
+
+    def _split_draw(self, drawn: DrawnSamples) -> list[slice]:
         sample_count = len(drawn.samples.value)
-        parts = split_draw(sample_count, len(self._scoring.split_rows(sample_count // 2)))
+        return split_draw(sample_count, len(self._scoring.split_rows(sample_count // 2)))
+
+    async def _evaluate_draw(
+        self, step: int, parent: Shared[ModelState], drawn: DrawnSamples
+    ) -> DrawEvaluation:
+        collective, parts = self._collective, self._split_draw(drawn)
         contributor_count = min(collective.host_count, math.ceil(len(parts) / MIN_DRAW_JOBS_PER_HOST))
         first_index = step * contributor_count + 1
         contributors = [(first_index + index) % collective.host_count for index in range(contributor_count)]
@@ -162,19 +188,25 @@ class HostEvaluations:
             for rows, host_index in zip(parts, itertools.cycle(contributors))
             if host_index == collective.host_index
         ]
-        results = await asyncio.gather(
-            *(
-                self._queue.run_shared_job(
-                    priority, jobs.evaluate_draw_rows, parent, drawn.samples, rows, drawn.weights
-                )
-                for rows in own_parts
-            )
-        )
-        totals = DrawTotals(sample_count, self._scoring.model.parameter_count)
-        for rows, result in zip(own_parts, results, strict=True):
-            totals.add_part(rows.start, result.value)
+        totals = await self._evaluate_parts(parent, drawn, own_parts, Priority.NORMAL)
         term = CountedSum(totals.values)
         totals.values[:] = (
             await collective.add_vectors(step, "draw", term, contributors, first_index)
         ).vector
         return totals.create_evaluation()
+
+    async def _evaluate_parts(
+        self, parent: Shared[ModelState], drawn: DrawnSamples, parts: Sequence[slice], priority: Priority
+    ) -> DrawTotals:
+        results = await asyncio.gather(
+            *(
+                self._queue.run_shared_job(
+                    priority, jobs.evaluate_draw_rows, parent, drawn.samples, rows, drawn.weights
+                )
+                for rows in parts
+            )
+        )
+        totals = DrawTotals(len(drawn.samples.value), self._scoring.model.parameter_count)
+        for rows, result in zip(parts, results, strict=True):
+            totals.add_part(rows.start, result.value)
+        return totals

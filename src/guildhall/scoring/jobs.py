@@ -55,8 +55,6 @@ class SharedBaseline(NamedTuple):
     baseline: Shared[ScoringBaseline]
     drawn_rows: DrawnRows | None
     evaluation: Shared[DrawEvaluation]
-    # The result of stack_directions and then the label direction, if the step has protected updates.
-    directions: Shared[Vector] | None = None
 
 
 class _MeasuredCheck:

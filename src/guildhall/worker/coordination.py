@@ -4,6 +4,7 @@ It sends them the parent model, the probes and the scoring baseline, and adds th
 """
 
 import asyncio
+import functools
 from typing import NamedTuple
 
 import numpy as np
@@ -24,7 +25,7 @@ from guildhall.learning.update import (
     compute_scale,
 )
 from guildhall.models.factory import BUILT_IN_FACTORIES
-from guildhall.scoring.evaluations import HostEvaluations
+from guildhall.scoring.evaluations import DirectionRequest, HostEvaluations
 from guildhall.scoring.jobs import SharedBaseline
 from guildhall.scoring.probe_encoding import pack_probe
 from guildhall.scoring.probe_exchange import ProbeExchange
@@ -37,6 +38,7 @@ MODEL = "model"
 PROBE = "probe"
 PACKED_PROBE = "packed probe"
 BASELINE = "baseline"
+DIRECTIONS = "directions"
 SHARD_SUM = "shard sum"
 # A worker has three cores by default.
 PROBE_JOBS_PER_WORKER = 3
@@ -90,7 +92,7 @@ class HostCoordinator:
         await asyncio.gather(*map(share_probe, [*owned_skills, *sorted(skills.difference(owned_skills))]))
 
     async def share_baseline(self, plan: StepPlan, parent: Shared[ModelState]) -> None:
-        message, direction = plan.message, None
+        message, request = plan.message, None
         if message.session_key:
             scale = compute_scale(plan.control.policy, parent.value.second_moment)
             direction = compute_label_direction(
@@ -101,8 +103,10 @@ class HostCoordinator:
                 plan.batch_size,
                 message.head_factors,
             )
+            publish = functools.partial(self._host.broadcast_value, plan.step, DIRECTIONS)
+            request = DirectionRequest(direction, plan.batch_size, publish)
         baseline = await self._evaluations.create_baseline(
-            plan.control, plan.step, parent, message.validation_draw, direction
+            plan.control, plan.step, parent, message.validation_draw, request
         )
         self._host.broadcast_value(plan.step, BASELINE, baseline)
 

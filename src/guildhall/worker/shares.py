@@ -32,7 +32,6 @@ from guildhall.learning.update import UpdateNorms, compute_max_norm, compute_noi
 from guildhall.learning.verdict import Verdict
 from guildhall.protection.projections import Floats, Projector, RandomRows, compute_group_size
 from guildhall.protection.shares import create_share_context
-from guildhall.scoring.jobs import SharedBaseline
 from guildhall.system.computation_runner import ComputationRunner
 from guildhall.transport.tensors import view_tensor
 from guildhall.worker.custodian_links import CustodianLinks
@@ -71,7 +70,7 @@ class _SubmittedShare(NamedTuple):
 
 class ShareCollector:
     def __init__(
-        self, plan: StepPlan, services: ShareServices, baseline: Awaitable[Shared[SharedBaseline]]
+        self, plan: StepPlan, services: ShareServices, directions: Awaitable[Shared[Vector]]
     ) -> None:
         self.total = np.zeros(services.parameter_count, np.int32)
         # Set by the NoiseExchange. See ReleaseOutcome.products.
@@ -80,7 +79,7 @@ class ShareCollector:
         self._control = plan.control
         self._session_key = cast(SessionKey, plan.message.session_key)
         self._services = services
-        self._baseline = baseline
+        self._pending_directions = directions
         self._step_unit = compute_step_unit(plan.message.learning_rate, plan.batch_size)
         self._random_seed = services.custodians.get_random_seed(plan.step)
         self._unsent_shares: list[_ReceivedShare] = []
@@ -204,8 +203,7 @@ class ShareCollector:
         return messages.SealedShare(context, received.sealed_seed, tuple(products.tolist()), max_norm / unit)
 
     async def _get_directions(self) -> Shared[Vector]:
-        baseline = await self._baseline
-        self._directions = self._directions or cast(Shared[Vector], baseline.value.directions)
+        self._directions = await self._pending_directions
         return self._directions
 
     def _create_basis(self, directions: memoryview) -> messages.Basis:

@@ -33,6 +33,7 @@ from guildhall.system.computation_runner import ComputationRunner
 from guildhall.worker.collection import GradientCollector
 from guildhall.worker.coordination import (
     BASELINE,
+    DIRECTIONS,
     MODEL,
     PACKED_PROBE,
     PROBE,
@@ -192,7 +193,10 @@ class EpochTrainer:
                 length, components.custodians, components.runner, self._host.coordinator_name
             )
             # Shares are scored before their sum is released, so that no custodian can fail between the two.
-            shares = ShareCollector(plan, services, start_baseline())
+            start_baseline()
+            shares = ShareCollector(
+                plan, services, self._start_task(self._host.receive_value(plan.step, DIRECTIONS))
+            )
             if coordinator:
                 self._start_task(shares.send_basis(has_other_hosts=len(self._hosts) > 1))
             # A coordinator without members would otherwise start the probes only after encoding the model.
