@@ -3,12 +3,15 @@
 import json
 import random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from guildhall.data.batch import NO_TARGET
 from guildhall.data.examples import Example, ExampleParser, encode_examples, read_examples
+from guildhall.data.index.catalog import Catalog
 from guildhall.errors import InvalidInputError
+from tests.data.test_file_dataset import open_files
 from tests.support.task_kinds import MIXED_SPEC, TASKS
 
 SPEC = replace(MIXED_SPEC, tasks=TASKS[1:2], sequence_length=16, vocabulary_size=512)
@@ -76,6 +79,15 @@ def test_tags_of_a_long_text_spell_its_entities(spec):
     assert len(passages) > 5
     assert token_count == 0
     assert entities == [(example.text[start:end], name) for start, end, name in example.spans]
+
+
+def test_row_with_very_many_entities_is_read_from_a_copy(tmp_path):
+    example = create_example(random.Random(0), 4000)
+    (path := tmp_path / "rows.jsonl").write_text(json.dumps({"text": example.text, "spans": example.spans}))
+    dataset, expected = open_files(path, spec=SPEC), encode_examples(SPEC, [example])
+    assert Catalog([path], SPEC, tmp_path / "cache").has_copied_text
+    assert dataset.sample_count == len(expected)
+    assert np.array_equal(dataset.read_batch(np.arange(50)).targets, expected.targets[:50])
 
 
 def test_entity_that_cuts_a_word_has_no_target_and_the_others_keep_theirs(spec):

@@ -72,11 +72,11 @@ def _parse_sentence(lines: Sequence[str], layout: FileLayout) -> Values | str | 
     token_index, tag_index = map(layout.header.index, ("tokens", "ner_tags"))
     tokens: list[str] = []
     tags: list[str] = []
+    if NUL_RUN.decode() in "".join(lines):
+        return NUL_RUN_PROBLEM
     for number, line in enumerate(lines, 1):
         cells = _split_line(line, layout.delimiter)
         tag = cells[tag_index] if len(cells) == len(layout.header) else ""
-        if NUL_RUN.decode() in line:
-            return NUL_RUN_PROBLEM
         is_preamble = not tokens and (line[:2] in ("#", "# ", "#\t") or tag.lower() in _TAG_COLUMN_NAMES)
         if line.startswith("-DOCSTART-") or (is_preamble and not _TAG_PATTERN.fullmatch(tag)):
             continue

@@ -25,6 +25,8 @@ BLOCK_BYTES = 2048
 COPIED_BLOCK_CHARACTERS = 16384
 # A larger chunk has a row that is too long to parse for each of its samples, so its passages are copied.
 MAX_REFERENCED_CHUNK_BYTES = 4 << 20
+# The same holds for a row with more entities, each of which takes about 10 microseconds.
+MAX_REFERENCED_SPANS = 1000
 MAX_STORED_INVALID_ROWS = 5
 
 _PASSAGE_DECODER = msgspec.msgpack.Decoder(list[Document])
@@ -58,12 +60,14 @@ def index_chunk(spec: ModelSpec, chunk: Chunk) -> IndexedChunk:
     passage_ends: dict[int, int] = {}
     invalid_rows: list[tuple[int, str]] = []
     task_row_counts = [0] * len(spec.tasks)
-    unlabelled_count = split_count = rejected_count = long_count = unaligned_count = 0
+    unlabelled_count = split_count = rejected_count = long_count = unaligned_count = max_span_count = 0
     for end, line_index, result in parser.parse_chunk(chunk.content, layout):
         if isinstance(result, Document):
             reader = parser.readers[result.task_index]
             parts = reader.split_document(result)
             passages += parts
+            if result.spans:
+                max_span_count = max(max_span_count, len(result.spans))
             task_row_counts[result.task_index] += 1
             for part in parts:
                 try:
@@ -83,7 +87,7 @@ def index_chunk(spec: ModelSpec, chunk: Chunk) -> IndexedChunk:
         passage_ends[end] = len(passages)
 
     data = chunk.content if isinstance(chunk.content, bytes) and layout.is_seekable else b""
-    is_copied = not 0 < len(data) <= MAX_REFERENCED_CHUNK_BYTES
+    is_copied = not 0 < len(data) <= MAX_REFERENCED_CHUNK_BYTES or max_span_count > MAX_REFERENCED_SPANS
     blocks = list(_copy_blocks(passages) if is_copied else _divide_data(data, passage_ends))
     return IndexedChunk(
         start=chunk.start,

@@ -94,6 +94,11 @@ class EntityReader(ExampleReader):
         return [window.sample for window in self.list_windows(passage)]
 
     def inspect_passage(self, passage: Document) -> tuple[int, bool]:
+        text = f" {passage.text} "
+        # This is several times as fast as the rest, and covers most sentences of a CoNLL file.
+        has_whole_words = all(text[start] == text[end + 1] == " " for start, end, _ in passage.spans)
+        if has_whole_words and text.isascii() and self.tokenizer.count_samples(passage.text) == 1:
+            return 1, False
         words = split_words(self.tokenizer, passage.text)
         tags, has_unaligned_span = _tag_words(passage.text, words, passage.spans)
         return len(self._divide_words(words, tags)), has_unaligned_span
