@@ -218,6 +218,16 @@ async def test_absence_costs_in_proportion_to_the_weights_of_its_steps():
 
 
 @run_async
+async def test_caught_up_samples_offset_the_absence_and_are_no_larger_quota():
+    ledger = TableLedger()
+    ledger.set_columns(slice(0, None, 16), **SKIPPED, reason=Reason.LATE, backlog=QUOTA)
+    for offset in range(1, 6):
+        columns = {"sample_count": QUOTA + 2, "score": SCORE * (QUOTA + 2) // QUOTA}
+        ledger.set_columns(slice(offset, None, 16), **columns, backlog=QUOTA - 2 * offset)
+    assert get_costs(await ledger.create_breakdown()) == {("late", None): 6250, ("caught_up", None): -6250}
+
+
+@run_async
 async def test_distant_member_pays_only_for_the_due_steps_that_it_misses():
     ledger = TableLedger()
     ledger.set_columns(slice(None), **SKIPPED, reason=Reason.NOT_DUE, period_exponent=4)

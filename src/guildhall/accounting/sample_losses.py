@@ -36,6 +36,9 @@ class LossCause(NamedTuple):
 
 # The error of the estimates from a part of the entries, including the causes that this part lacks.
 UNSAMPLED = LossCause("unsampled", "unsampled")
+UNVERIFIED_SIZE = LossCause("quota", "unverified_size")
+# A gain, which offsets the member's absences.
+CAUGHT_UP = LossCause("absence", "caught_up")
 
 
 @dataclass
@@ -105,20 +108,24 @@ def attribute_losses(
     is_current = sample.average_quotas == sample.average_quotas[-1]
     unverified_count = DISCOUNT_SCALE * quotas.compute_unverified_quota(member_id)
     losses = defaultdict[LossCause, Loss](Loss)
-    losses[LossCause("quota", "unverified_size")].sample_count = (
-        scale * unverified_count * int(sample.weights[is_current].sum())
+    losses[UNVERIFIED_SIZE].sample_count = scale * unverified_count * int(sample.weights[is_current].sum())
+    caught_up_counts = _count_caught_up_samples(sample)
+    caught_up_count = DISCOUNT_SCALE * int(sample.weights @ caught_up_counts)
+    losses[CAUGHT_UP] = Loss(
+        -scale * caught_up_count, scale * int(np.count_nonzero(sample.weights * caught_up_counts))
     )
     sample = sample.select_rows(sample.weights > 0)
     visited = sample.select_rows(sample.entries["sample_count"] > 0)
     if average_count := int(visited.weights * get_periods(visited.entries) @ visited.average_quotas):
         relative_quota = Fraction(
-            DISCOUNT_SCALE * int(visited.weights @ visited.entries["sample_count"]), average_count
+            DISCOUNT_SCALE * int(visited.weights @ visited.entries["sample_count"]) - caught_up_count,
+            average_count,
         )
     else:
         relative_quota = DISCOUNT_SCALE * quotas.quotas.get(member_id, 0) / quotas.average_quota or Fraction(
             1
         )
-    quota_loss = full_count * (1 - relative_quota) - sum(loss.sample_count for loss in losses.values())
+    quota_loss = full_count * (1 - relative_quota) - losses[UNVERIFIED_SIZE].sample_count
     for cause, sample_count, step_count in (
         *_list_withheld_samples(sample, relative_quota),
         *_list_excluded_samples(sample),
@@ -131,6 +138,13 @@ def attribute_losses(
         losses[UNSAMPLED], remainder = Loss(remainder - quota_loss), quota_loss
     code = "duplicate_dataset" if member_id in quotas.duplicate_dataset_ids else "data_size"
     return dict(losses) | {LossCause("quota", code): Loss(remainder)}
+
+
+def _count_caught_up_samples(sample: MemberEntries) -> NDArray[np.int64]:
+    """A visit takes those from the backlog of the previous step's entry, if sample has that."""
+    backlogs = sample.entries["backlog"].astype(np.int64)
+    is_known = (np.diff(sample.steps, prepend=sample.steps[:1]) == 1) & (sample.entries["sample_count"] > 0)
+    return np.asarray(-np.diff(backlogs, prepend=0) * is_known, np.int64)
 
 
 def _list_withheld_samples(

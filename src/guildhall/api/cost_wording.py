@@ -27,6 +27,10 @@ _WORDING = {
         "While you exclude a task, remove its rows from your files, so that other rows fill your quota.",
     ),
     "absent": ("None of your machines was connected", "Keep the Guildhall agent running and online."),
+    "caught_up": (
+        "Samples of skipped steps that your machines supplied later",
+        "They offset the cost of those steps, so a brief interruption costs you nothing.",
+    ),
     "not_enrolled": ("You were not a member", "Only the training during your membership is paid."),
     "data_size": (
         "Your quota of samples per step, compared with the average member's",
