@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from experiments.leader_cost import create_snapshot
 from guildhall.accounting.entries import Reason, Status, create_entries
 from guildhall.accounting.records import Head
-from guildhall.config import Endpoint, OrchestratorConfig, Topology, load_config
+from guildhall.config import Disclosure, Endpoint, OrchestratorConfig, Topology, load_config
 from guildhall.formats.wire import agent_messages as agents
 from guildhall.formats.wire import step_messages as messages
 from guildhall.learning.verdict import PASSED
@@ -193,6 +193,7 @@ class Cluster:
                 hello = agents.Hello(
                     model.MODEL_DIGEST, node.sample_count, node.dataset_digest or "", can_run_trunk=True
                 )
+                hello = replace(hello, disclosure=Disclosure.MEMBERS)
                 peer = PeerIdentity(node_id, "agent", member_id, model.CERTIFICATE_SERIAL)
                 for worker_name in route:
                     list(self.workers[worker_name].sessions.add_session(AgentSession(link, peer, hello)))

@@ -19,9 +19,10 @@ from guildhall.scheduling.periods import choose_periods
 
 # Stands in for the step's duration until one is measured. It only scales the periods that are kept.
 UNKNOWN_STEP_SECONDS = 1.0
-# A longer period is at most half of the model's steps so far. The first few dozen steps hold most of the
-# early credit and clip most updates, which underpays a large visit. See journal/period-pay.md.
-MAX_INITIAL_PERIOD = 4
+# A period is at most the model's steps so far, and MAX_EARLY_PERIOD in the first EARLY_STEP_COUNT. One of
+# those can hold half of all credit, and its clipping underpays a large visit. See journal/period-pay.md.
+MAX_EARLY_PERIOD = 4
+EARLY_STEP_COUNT = 32
 # The monthly rule pays raw scores, so a period adds at most the inverse of this to the batch, and spans at
 # most the inverse of this of the model's steps.
 RAW_SCORE_PERIOD_DIVISOR = 16
@@ -90,4 +91,5 @@ def plan_step(
 
 
 def limit_periods(policy: TrainingPolicy, quotas: Integers, model_step_count: int) -> Integers:
-    return compute_max_periods(policy, quotas).clip(max=max(MAX_INITIAL_PERIOD, model_step_count // 2))
+    max_period = model_step_count if model_step_count >= EARLY_STEP_COUNT else MAX_EARLY_PERIOD
+    return compute_max_periods(policy, quotas).clip(max=max_period)
