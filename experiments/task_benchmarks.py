@@ -32,16 +32,18 @@ class Benchmark:
 
 
 BENCHMARKS = {
-    "tagging": Benchmark("tagging", "tagging-bc5cdr"),
+    "tagging": Benchmark("token-tagging", "tagging-bc5cdr"),
     "multi-label": Benchmark("multi-label", "multilabel-goemotions-ekman", max_row_counts=(9000, None)),
     "pairs": Benchmark("pair-classification", "pairs-sick"),
-    "scores": Benchmark("regression", "scores-stsb"),
-    "embedding": Benchmark("embedding", "translations-en-de", max_row_counts=(6000, None)),
+    "scores": Benchmark("pair-regression", "scores-stsb"),
+    "embedding": Benchmark("pair-embedding", "translations-en-de", max_row_counts=(6000, None)),
     "multilingual-embedding": Benchmark(
-        "embedding", "translations-en-de", MULTILINGUAL_MINILM, max_row_counts=(3000, None)
+        "pair-embedding", "translations-en-de", MULTILINGUAL_MINILM, max_row_counts=(3000, None)
     ),
-    "causal": Benchmark("causal", "text-wikitext2", "EleutherAI/pythia-14m", 32, (700, 150)),
-    "masked": Benchmark("masked", "text-wikitext2", "distilbert/distilbert-base-uncased", 32, (300, 150)),
+    "causal": Benchmark("causal-language-model", "text-wikitext2", "EleutherAI/pythia-14m", 32, (700, 150)),
+    "masked": Benchmark(
+        "masked-language-model", "text-wikitext2", "distilbert/distilbert-base-uncased", 32, (300, 150)
+    ),
 }
 
 

@@ -32,6 +32,8 @@ from guildhall.models.split import pool_tokens
 
 BATCH_SIZE = 32
 IGNORED_LABEL = -100
+# On the unscaled scores, the correlation was still 0.02 after one epoch.
+MAX_SCORE = 5
 # The default of sentence-transformers' MultipleNegativesRankingLoss.
 SIMILARITY_SCALE = 20
 
@@ -70,7 +72,7 @@ class Baseline:
             labels = torch.tensor([[float(label in row["labels"]) for label in self.labels] for row in rows])
         else:
             labels = torch.tensor(
-                [self.labels.index(x["label"]) if self.labels else x["score"] for x in rows]
+                [self.labels.index(x["label"]) if self.labels else x["score"] / MAX_SCORE for x in rows]
             )
         result = self.model(**inputs, labels=labels)
         return result.loss, result.logits, labels
@@ -147,7 +149,7 @@ class CausalBaseline(Baseline):
         ]
 
     def run_model(self, rows: list[Row]) -> tuple[Tensor, Any, Any]:
-        is_masked = self.benchmark.kind == "masked"
+        is_masked = self.benchmark.kind == "masked-language-model"
         inputs = transformers.DataCollatorForLanguageModeling(
             self.tokenizer, mlm=is_masked, mask_replace_prob=1.0, random_replace_prob=0.0
         )(rows)
@@ -164,10 +166,10 @@ class MaskedBaseline(CausalBaseline):
 
 
 BASELINES = {
-    "tagging": TaggingBaseline,
-    "embedding": EmbeddingBaseline,
-    "causal": CausalBaseline,
-    "masked": MaskedBaseline,
+    "token-tagging": TaggingBaseline,
+    "pair-embedding": EmbeddingBaseline,
+    "causal-language-model": CausalBaseline,
+    "masked-language-model": MaskedBaseline,
 }
 
 
@@ -224,6 +226,7 @@ def train_centrally(
         start_time = time.process_time() - cpu_seconds
     if output_directory:
         baseline.model.merge_and_unload().save_pretrained(output_directory)
+        baseline.tokenizer.save_pretrained(output_directory)
 
 
 if __name__ == "__main__":
