@@ -7,6 +7,7 @@ import torch
 from guildhall.backends.selection import bind_losses
 from guildhall.config import SyntheticSource
 from guildhall.data.batch import decode_batch, encode_batch
+from guildhall.data.kinds import get_kind
 from guildhall.data.synthetic import SyntheticDataset, create_probe, create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.skill_baseline import evaluate_probe
@@ -68,8 +69,8 @@ def test_visits_lower_the_loss_of_other_samples(spec, task_index):
 
 
 @each_task
-def test_curvature_directions_estimate_the_second_derivative_at_the_output_layer(spec, task_index):
-    """The logits are linear in the last parameter of a head, or nearly so, where Gauss-Newton is exact."""
+def test_curvature_directions_estimate_the_gauss_newton_matrix(spec, task_index):
+    """That matrix is the Hessian of the divergence from the predictions at the same weights."""
     model = build_model(spec)
     batch = create_probe(spec, 0, task_index, 4, min_length=3)
     passes = bind_losses(model, batch, np.full(4, 0.25))
@@ -84,10 +85,15 @@ def test_curvature_directions_estimate_the_second_derivative_at_the_output_layer
         passes.draw_curvature_direction(model.initial_weights, seed) @ direction for seed in range(150)
     ]
 
-    lower, middle, upper = (
-        passes.compute_losses(weights + size * direction).mean() for size in (-1e-4, 0, 1e-4)
-    )
-    assert np.square(products).mean() == pytest.approx((lower - 2 * middle + upper) / 1e-8, rel=0.35)
+    kind, curvature = get_kind(spec, task_index), 0
+    for (_, readout, outputs), (_, _, next_outputs) in zip(
+        passes.compute_outputs(weights), passes.compute_outputs(weights + 1e-4 * direction), strict=True
+    ):
+        first, second = (
+            kind.compute_logits(torch.tensor(x), readout).log_softmax(1) for x in (outputs, next_outputs)
+        )
+        curvature += 0.25 * readout.weight * 2 * float((first.exp() * (first - second)).sum()) / 1e-8
+    assert np.square(products).mean() == pytest.approx(curvature, rel=0.35)
 
 
 def test_vetoes_are_decided_in_float64():

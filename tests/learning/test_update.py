@@ -144,3 +144,9 @@ def test_growing_finite_gradients_of_one_member_leave_the_second_moment_finite()
 def test_constant_that_is_zero_in_float32_is_refused(name):
     with pytest.raises(msgspec.ValidationError, match=name):
         msgspec.convert({name: 1e-50}, TrainingPolicy)
+
+
+def test_each_part_of_the_first_second_moment_has_its_own_mean():
+    second_moment = create_second_moment(np.float32([0, 2, 100, 100]), part_start=2)
+
+    assert second_moment.tolist() == [2, 6, 20000, 20000]

@@ -46,7 +46,13 @@ def write_model(directory, model_type, class_name, tasks, options=None, **settin
 def export_model(directory, spec):
     """The initial adapters would have no effect."""
     model = build_model(spec)
-    deviations = np.where(np.arange(model.parameter_count) < model.encoder_parameter_count, 0.1, 1)
+    shapes = model.parameter_shapes.items()
+    deviations = np.concatenate(
+        [
+            np.full(np.prod(shape), (2 if "trunk" in name else 0.4) * shape[-1] ** -0.5)
+            for name, shape in shapes
+        ]
+    )
     vector = model.initial_weights + np.random.default_rng(0).normal(0, deviations)
     weights = encode_weights(vector.astype(np.float32), model.parameter_shapes)
     metadata = replace(create_initial_export(spec)[0], weights_sha256=compute_sha256(weights))

@@ -38,6 +38,7 @@ _FINGERPRINT_TAIL_FACTOR = 5
 _DEFAULT_LAYER_COUNT = 3
 MINILM_NAME = "sentence-transformers/all-MiniLM-L6-v2"
 _MINILM_OPTIONS = {"adapted_layer_count": _DEFAULT_LAYER_COUNT, "pretrained_dropout": False}
+_MINILM_HEAD_OPTIONS = _MINILM_OPTIONS | {"target_modules": "all-linear", "lora_alpha": 8}
 # See journal/task-kinds.md. Any other kind has the higher floor.
 _MEASURED_KINDS = frozenset(
     [
@@ -71,10 +72,9 @@ def get_min_sample_count(spec: ModelSpec) -> int:
     if spec.factory == "huggingface" and layer_count not in range(1, _DEFAULT_LAYER_COUNT + 1):
         return EARLY_ADAPTER_MIN_SAMPLE_COUNT
     is_default_standin = spec.factory == "standin" and not spec.options
-    is_default_minilm = (spec.factory, spec.tokenizer, spec.options) == (
-        "huggingface",
-        MINILM_NAME,
-        _MINILM_OPTIONS,
+    is_minilm = (spec.factory, spec.tokenizer) == ("huggingface", MINILM_NAME)
+    is_default_minilm = is_minilm and (
+        spec.options == _MINILM_OPTIONS or (spec.has_task_heads and spec.options == _MINILM_HEAD_OPTIONS)
     )
     has_measured_loss = not spec.label_smoothing and all(
         task.kind_name in _MEASURED_KINDS for task in spec.tasks

@@ -110,15 +110,11 @@ class TaskHeadBackend(CompiledBackend):
         self, weights: FloatArray, chunk: _Chunk, dropout_seed: int | None, saves: bool
     ) -> _ChunkPass:
         """add_gradient requires saves."""
-        sequences, is_read = chunk.readout.sequences, chunk.readout.is_read
+        sequences = chunk.readout.sequences
         state_array, backpropagate = self._run_states(weights, sequences, dropout_seed, saves)
         states = torch.from_numpy(state_array).requires_grad_(saves)
         flat_weights = torch.tensor(weights, requires_grad=saves)
-        vectors = (
-            _pool_states(states, sequences)
-            if is_read is None
-            else states[torch.from_numpy(is_read[sequences.create_mask()])]
-        )
+        vectors = chunk.kind.read_vectors(states, chunk.readout)
         head_seed = None if dropout_seed is None else derive_seed("head", dropout_seed)
         parameters = self._model.split_weights(flat_weights)
         outputs = self._model.run_head(parameters, vectors, int(sequences.tasks[0]), head_seed)

@@ -53,6 +53,9 @@ class FlatModel:
         self.encoder, self.trunk = _create_parts(module)
         # "encoder." sorts before "trunk.", so the encoder's parameters are a prefix of the flat vector.
         self.encoder_parameter_count = self.encoder.prefix_length
+        # The argument of create_second_moment. A linear head's gradient is 30 times the adapters', which
+        # would hardly learn with one mean for both; see journal/task-heads.md.
+        self.moment_part_start = self.encoder_parameter_count if spec.has_task_heads else 0
         self.has_tied_parameters = self.trunk.uses_parameter_of(self.encoder)
         self.digest = compute_model_digest(module, spec)
 

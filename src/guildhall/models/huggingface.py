@@ -1,6 +1,7 @@
 """A frozen pretrained Hugging Face encoder with trainable LoRA adapters, and a trunk for its tasks."""
 
 import functools
+import re
 from collections.abc import Callable
 from typing import Annotated, cast
 
@@ -13,7 +14,7 @@ from guildhall.config import PositiveInt, Settings
 from guildhall.data.pretrained_inputs import Pooling, find_segment_separator
 from guildhall.errors import InvalidInputError
 from guildhall.models.masked_tokens import TokenPooling, create_task_trunk
-from guildhall.models.options import DEFAULT_ADAPTED_LAYER_COUNT, parse_options
+from guildhall.models.options import ALL_LINEAR, DEFAULT_ADAPTED_LAYER_COUNT, parse_options
 from guildhall.models.post_norm import (
     Adapter,
     Embeddings,
@@ -46,7 +47,7 @@ class LoraOptions(Settings, frozen=True, kw_only=True):
     lora_rank: PositiveInt = 8
     lora_alpha: PositiveInt = 16
     lora_dropout: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
-    # Comma-separated layer names. Empty selects PEFT's default for the architecture.
+    # Comma-separated layer names. Empty selects PEFT's default for the architecture, and ALL_LINEAR all.
     target_modules: str = ""
     # Only this many of the last layers have adapters. None selects all layers.
     adapted_layer_count: PositiveInt | None = None
@@ -211,7 +212,7 @@ def _verify_adapter_options(backbone: transformers.PreTrainedModel, options: Lor
         )
     layers = dict(backbone.named_modules())
     adapted_names = [name for name, layer in layers.items() if isinstance(layer, peft.tuners.lora.LoraLayer)]
-    for target in _parse_targets(options):
+    for target in _parse_targets(backbone, options):
         if not any(f".{name}".endswith(f".{target}") for name in adapted_names):
             linear_names = {
                 name.removesuffix(".base_layer").rpartition(".")[2]
@@ -225,7 +226,15 @@ def _verify_adapter_options(backbone: transformers.PreTrainedModel, options: Lor
             )
 
 
-def _parse_targets(options: LoraOptions) -> list[str]:
+def _parse_targets(backbone: transformers.PreTrainedModel, options: LoraOptions) -> list[str]:
+    if options.target_modules == ALL_LINEAR:
+        # PEFT's own value of this name cannot be limited to some layers.
+        names = (
+            name.removesuffix(".base_layer")
+            for name, layer in backbone.named_modules()
+            if isinstance(layer, (nn.Linear, transformers.Conv1D)) and ".lora_" not in name
+        )
+        return sorted({name.rpartition(".")[2] for name in names if re.search(r"\.\d+\.", name)})
     return options.target_modules.replace(",", " ").split()
 
 
@@ -256,7 +265,8 @@ def create_adapter_config(backbone: transformers.PreTrainedModel, options: LoraO
         r=options.lora_rank,
         lora_alpha=options.lora_alpha,
         lora_dropout=options.lora_dropout,
-        target_modules=_parse_targets(options) or default_targets,
+        target_modules=_parse_targets(backbone, options) or default_targets,
+        fan_in_fan_out=any(isinstance(layer, transformers.Conv1D) for layer in backbone.modules()),
         layers_to_transform=layer_count and list(range(total_layer_count))[-layer_count:],
         layers_pattern=LAYER_LIST_PATTERN if layer_count else None,
     )

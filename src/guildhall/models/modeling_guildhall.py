@@ -5,6 +5,7 @@ Exports contain a copy of this file, which must therefore import nothing from gu
 
 from typing import Any, ClassVar
 
+import torch
 from torch import Tensor, nn
 from transformers import AutoConfig, AutoModel, PreTrainedConfig, PreTrainedModel
 from transformers.loss.loss_utils import ForSequenceClassificationLoss, ForTokenClassification
@@ -31,6 +32,31 @@ def create_trunk(hidden_size: int, trunk_width: int, label_count: int) -> nn.Seq
         nn.GELU(),
         nn.Linear(trunk_width, label_count),
     )
+
+
+class PassthroughNorm(nn.LayerNorm):
+    """The head of a pair has no normalization, but shares its file with heads that do."""
+
+    def forward(self, input: Tensor) -> Tensor:
+        return input
+
+
+def average_states(states: Tensor, mask: Tensor) -> Tensor:
+    return (states * mask.unsqueeze(2)).sum(1) / mask.sum(1, keepdim=True)
+
+
+def compare_texts(states: Tensor, is_separator: Tensor, mask: Tensor) -> Tensor:
+    """The first text ends with its separator, or in the middle of a sample that has none."""
+    positions = mask.long().cumsum(1) - 1
+    last_positions = positions[:, -1:]
+    is_end = is_separator & (mask > 0) & (positions < last_positions)
+    first_ends = positions.gather(1, is_end.long().argmax(1, keepdim=True))
+    ends = torch.where(is_end.any(1, keepdim=True), first_ends, last_positions // 2)
+    first, second = (
+        nn.functional.layer_norm(average_states(states, mask * is_own), states.shape[2:])
+        for is_own in (positions <= ends, positions >= torch.minimum(ends + 1, last_positions))
+    )
+    return 3 * ((first - second).square() + 0.01).sqrt() - 1.5
 
 
 class GuildhallConfig(PreTrainedConfig):  # type: ignore[misc]
@@ -85,6 +111,7 @@ class GuildhallForSequenceClassification(GuildhallPreTrainedModel):
         self._logit_indexes = [index for index, name in enumerate(logit_tasks) if name == task_name]
         task = config.tasks[names.index(task_name)]
         labels, self._score_range = task["labels"], task.get("score_range")
+        self._reads_pairs = task.get("kind", "").startswith("pair-")
         # A pipeline chooses its activation function by this.
         config.problem_type = PROBLEM_TYPES.get(task.get("kind", ""))
         config.id2label = dict(enumerate(labels))
@@ -93,6 +120,8 @@ class GuildhallForSequenceClassification(GuildhallPreTrainedModel):
         self.encoder.pooler = None
         # PEFT trains and saves a module of this name beside its adapters.
         self.classifier = create_trunk(self.encoder.config.hidden_size, config.trunk_width, len(logit_tasks))
+        if self._reads_pairs:
+            self.classifier[0] = PassthroughNorm(self.encoder.config.hidden_size)
         self.post_init()
 
     @can_return_tuple  # type: ignore[untyped-decorator]
@@ -115,8 +144,14 @@ class GuildhallForSequenceClassification(GuildhallPreTrainedModel):
         mask = (
             states.new_ones(states.shape[:2]) if attention_mask is None else attention_mask.to(states.dtype)
         )
-        pooled_states = (states * mask.unsqueeze(2)).sum(1) / mask.sum(1, keepdim=True)
-        logits = self.classifier(pooled_states)[:, self._logit_indexes]
+        if self._reads_pairs:
+            if input_ids is None:
+                raise ValueError("a task for pairs needs input_ids, in which it finds the second text")
+            differences = compare_texts(states, input_ids == self.config.separator_token, mask)
+            logits = self.classifier(differences)
+        else:
+            logits = self.classifier(average_states(states, mask))
+        logits = logits[:, self._logit_indexes]
         if self._score_range:
             low, high = self._score_range
             logits = low + (high - low) * logits.sigmoid()

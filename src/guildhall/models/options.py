@@ -15,6 +15,7 @@ from guildhall.errors import InvalidInputError
 T = TypeVar("T")
 
 DEFAULT_ADAPTED_LAYER_COUNT = 3
+ALL_LINEAR = "all-linear"
 
 
 def complete_options(
@@ -36,6 +37,9 @@ def complete_options(
     defaults: dict[str, bool | int | float | str] = {"pretrained_dropout": False}
     if not spec.options.get("target_modules"):
         defaults["adapted_layer_count"] = DEFAULT_ADAPTED_LAYER_COUNT
+        # These tasks differ more from pretraining than a label does; see journal/task-heads.md.
+        if spec.has_task_heads or (existing_options or {}).get("target_modules") == ALL_LINEAR:
+            defaults |= {"target_modules": ALL_LINEAR, "lora_alpha": 8}
     # The default MiniLM has no functional dropout, and any further option would raise its noise floor.
     if (
         get_min_sample_count(msgspec.structs.replace(spec, options=defaults | spec.options))

@@ -41,11 +41,7 @@ class TaskInference:
         if not model.spec.has_task_heads:
             logits = model.run_trunk(weights, model.run_encoder(weights, sequences), sequences.tasks)
             return model.select_task_logits(logits, self.reader.task_index).numpy()
-        states = model.compute_states(weights, sequences, None)
-        if readout.is_read is None:
-            vectors = torch.stack([each.mean(0) for each in torch.split(states, sequences.lengths.tolist())])
-        else:
-            vectors = states[torch.from_numpy(readout.is_read[sequences.create_mask()])]
+        vectors = self.kind.read_vectors(model.compute_states(weights, sequences, None), readout)
         return model.run_head(model.split_weights(weights), vectors, self.reader.task_index, None).numpy()
 
     def create_batches(self, samples: Iterable[Sample]) -> Iterator[Batch]:

@@ -41,6 +41,14 @@ class TiedTokenHead(nn.Module):
         return functional.linear(self.layers(vectors) / math.sqrt(self.embeddings.shape[1]), self.embeddings)
 
 
+def _remove_first_norm(classifier: nn.Module) -> nn.Module:
+    """The size of a pair's differences is what says how similar its texts are."""
+    name, layer = next(each for each in classifier.named_modules() if not list(each[1].children()))
+    if isinstance(layer, nn.LayerNorm):
+        classifier.set_submodule(name, nn.Identity())
+    return classifier
+
+
 class TaskHeads(nn.Module):
     """One head for each task. A head maps each row of its input to a row of outputs."""
 
@@ -60,6 +68,8 @@ class TaskHeads(nn.Module):
             match kind.head_type:
                 case "pooled":
                     return create_classifier(output_count)
+                case "pair":
+                    return _remove_first_norm(create_classifier(output_count))
                 case "token":
                     return nn.Linear(width, output_count)
                 case "embedding":

@@ -16,6 +16,7 @@ from guildhall.accounting.manifest import ModelSpec, Task
 from guildhall.data.huggingface import parse_definition, read_definition
 from guildhall.data.kinds import list_kinds
 from guildhall.data.kinds.base import TaskKind
+from guildhall.data.kinds.text_pairs import find_separator
 from guildhall.data.masking import get_mask_token
 from guildhall.data.pretrained_inputs import MODULES_FILE_NAME, POOLING_FLAGS, get_pooling
 from guildhall.formats.weights import Vector
@@ -60,7 +61,7 @@ def write_transformers_files(directory: Path, model: FlatModel, weights: Vector)
     trunk = copy.deepcopy(model.module.trunk)
     _set_parameters(trunk, "trunk.", tensors)
     kinds = list_kinds(spec)
-    pooled_indexes = [index for index, kind in enumerate(kinds) if kind.head_type == "pooled"]
+    pooled_indexes = [index for index, kind in enumerate(kinds) if kind.head_type in ("pooled", "pair")]
     exported = encoder
     if pooled_indexes:
         if isinstance(trunk, TaskHeads):
@@ -68,12 +69,14 @@ def write_transformers_files(directory: Path, model: FlatModel, weights: Vector)
         else:
             layers = cast(nn.Sequential, trunk.classifier if spec.has_masked_task else trunk)
         exported = _create_classifier([spec.tasks[index] for index in pooled_indexes], encoder, layers)
+        if spec.has_task_heads:
+            exported.config.separator_token = find_separator(spec)
     exported.save_pretrained(directory)
     tokenizer.save_pretrained(directory)
     for kind, head in zip(kinds, trunk.heads, strict=True) if isinstance(trunk, TaskHeads) else ():
         task_directory = directory / get_task_directory_name(kind.task.name)
         match kind.head_type:
-            case "pooled":
+            case "pooled" | "pair":
                 continue
             case "token":
                 _create_tagger(kind, encoder, head).save_pretrained(task_directory)
@@ -103,7 +106,9 @@ def _merge_classifiers(heads: list[nn.Sequential]) -> nn.Sequential:
     norms, inputs, outputs = ([cast(Any, head[index]) for head in heads] for index in (0, 1, 3))
     widths = (sum(layer.out_features for layer in layers) for layers in (inputs, outputs))
     merged = cast(Any, create_trunk(inputs[0].in_features, *widths))
-    # The merged normalization has no gain and no bias, so each head's own move into its first layer.
+    # The merged normalization has no gain and no bias, so each head's own move into its first layer. The head
+    # of a pair has no normalization, and skips that one.
+    norms = [norm if isinstance(norm, nn.LayerNorm) else merged[0] for norm in norms]
     merged[1].weight.copy_(torch.cat([x.weight * norm.weight for norm, x in zip(norms, inputs, strict=True)]))
     merged[1].bias.copy_(torch.cat([x(norm.bias) for norm, x in zip(norms, inputs, strict=True)]))
     merged[3].weight.copy_(torch.block_diag(*(layer.weight for layer in outputs)))  # type: ignore[no-untyped-call]

@@ -24,7 +24,7 @@ from guildhall.errors import InvalidInputError
 if TYPE_CHECKING:
     from torch import Tensor
 
-HeadType = Literal["pooled", "token", "embedding", "vocabulary"]
+HeadType = Literal["pooled", "pair", "token", "embedding", "vocabulary"]
 
 # The loss of this many targets in a text weighs as much as that of one label. A sample's loss is not divided
 # by its own length, so its update and its score grow with its targets.
@@ -118,6 +118,21 @@ class TaskKind(ABC):
     @abstractmethod
     def create_readout(self, samples: Batch, visit_seed: int | None) -> Readout:
         """visit_seed is None for the samples of a completed set. Members recompute past visits with this."""
+
+    def read_vectors(self, states: "Tensor", readout: Readout) -> "Tensor":
+        """Return the head's input. states has a row for each token of readout.sequences, without padding."""
+        mask = readout.sequences.create_mask()
+        return (
+            self.average_states(states, mask, mask)
+            if readout.is_read is None
+            else states[readout.is_read[mask].tolist()]
+        )
+
+    @staticmethod
+    def average_states(states: "Tensor", mask: NDArray[np.bool_], is_read: NDArray[np.bool_]) -> "Tensor":
+        """Return each sequence's mean over is_read. mask has that shape, and is false at padding."""
+        is_own = (np.arange(len(mask))[:, None] == mask.nonzero()[0]) & is_read[mask]
+        return states.new_tensor(is_own / is_own.sum(1, keepdims=True)) @ states
 
     def compute_logits(self, outputs: "Tensor", readout: Readout) -> "Tensor":
         """Convert the head's outputs to one row of logits for each prediction."""

@@ -10,6 +10,7 @@ import numpy as np
 from guildhall.data.batch import Batch
 from guildhall.data.documents import Document
 from guildhall.data.kinds.base import Inference, Readout, TaskKind
+from guildhall.data.kinds.text_pairs import TextPairKind
 from guildhall.data.readers.labels import LabelReader
 from guildhall.data.readers.pairs import PairLabelReader
 
@@ -50,6 +51,5 @@ class Classification(TaskKind):
         return metrics.measure_accuracy(predicted_labels, [each.label_index for each in documents])
 
 
-class PairClassification(Classification):
-    reads_text_pair = True
+class PairClassification(TextPairKind, Classification):
     reader_type = PairLabelReader

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from guildhall.data.batch import Batch
 from guildhall.data.documents import Document
 from guildhall.data.kinds.base import BinaryKind, Inference, Readout
+from guildhall.data.kinds.text_pairs import TextPairKind
 from guildhall.data.readers.pairs import SCORE_STEPS, PairScoreReader
 from guildhall.errors import InvalidInputError
 
@@ -27,9 +28,8 @@ class ScorePrediction(msgspec.Struct, frozen=True):
     score: float
 
 
-class PairRegression(BinaryKind):
+class PairRegression(TextPairKind, BinaryKind):
     metric_name = "pearson"
-    reads_text_pair = True
     reader_type = PairScoreReader
     option_names = ("score_range",)
 

@@ -167,7 +167,10 @@ class Recomputation:
 
     def _create_second_moment(self, weights: Vector64) -> Vector64:
         batch = read_held_out_samples(self._ledger, model_version=0)
-        return create_second_moment(self._create_baseline(weights, batch).gradient)
+        manifest = self._ledger.creation.manifest
+        shapes = (shape for name, shape in manifest.parameter_shapes.items() if name.startswith("encoder."))
+        encoder_size = int(sum(map(np.prod, shapes))) if manifest.model.has_task_heads else 0
+        return create_second_moment(self._create_baseline(weights, batch).gradient, encoder_size)
 
     def _advance_second_moment(self, step: int, second_moment: Vector64, change: Vector64) -> Vector64:
         ledger, record, policy = self._ledger, self._ledger.steps[step], self._ledger.policies[step]

@@ -80,6 +80,8 @@ class ReferenceHeads:
             if kind == "token-tagging":
                 positions = np.flatnonzero(samples.targets[row, : len(text)] >= 0).tolist()
                 vectors, classes = states[positions], samples.targets[row, positions].tolist()
+            elif kind in ("pair-classification", "pair-regression"):
+                vectors = self._subtract_texts(text, states)[None]
             elif kind == "masked-language-model":
                 vectors, classes = states[masks[row]], [text[position] for position in masks[row]]
             elif kind == "causal-language-model":
@@ -93,6 +95,17 @@ class ReferenceHeads:
             else:
                 targets = _create_targets(logits, classes)
             yield Predictions(logits, targets, LOSS_WEIGHTS.get(kind, 1.0))
+
+    def _subtract_texts(self, tokens: list[int], states: Tensor) -> Tensor:
+        tokenizer = load_tokenizer(self._spec)
+        prefix_length, suffix_length = tokenizer.special_token_counts
+        # Two empty texts leave only the special tokens.
+        separators = tokenizer.encode_pair("", "")[prefix_length : -suffix_length or None][:1]
+        positions = [position for position, token in enumerate(tokens[:-1]) if token in separators]
+        first_length = positions[0] + 1 if positions else math.ceil(len(tokens) / 2)
+        parts = states[:first_length], states[first_length:] if len(tokens) > 1 else states
+        first, second = (torch.layer_norm(part.mean(0), states.shape[1:]) for part in parts)
+        return 3 * torch.hypot(first - second, first.new_tensor(0.1)) - 1.5
 
     def _choose_masks(self, text: list[int], visit_seed: int | None) -> list[int]:
         prefix_length, suffix_length = load_tokenizer(self._spec).special_token_counts

@@ -55,9 +55,10 @@ def compute_learning_rate(policy: TrainingPolicy, step: int) -> float:
     return policy.learning_rate / divisor
 
 
-def create_second_moment(held_out_gradient: Vector64) -> Vector64:
-    squares = held_out_gradient**2
-    return np.asarray(squares + squares.mean())
+def create_second_moment(held_out_gradient: Vector64, encoder_size: int = 0) -> Vector64:
+    """encoder_size is 0 unless the model has task heads."""
+    parts = held_out_gradient[:encoder_size] ** 2, held_out_gradient[encoder_size:] ** 2
+    return np.concatenate([squares + squares.mean() for squares in parts if len(squares)])
 
 
 class OptimizerStep:
