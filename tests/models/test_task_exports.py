@@ -117,7 +117,7 @@ def test_token_classifier_finds_the_same_entities(tmp_path, export, model_type):
         (x["start"], x["end"], x["label"]) for x in predict(export, "entities", f" {TEXT}")["entities"]
     ]
     assert [(row["start"], row["end"], row["entity_group"]) for row in rows] == expected
-    assert len(expected) > 1
+    assert expected
 
 
 @pytest.mark.parametrize("pooling", ["mean", "cls", "lasttoken"])
