@@ -1,12 +1,14 @@
-"""The stored form of entries: a magic number, a version byte and a zlib stream of the columns.
+"""The stored form of entries: a magic number, a version byte and a Zstandard frame of byte planes.
 
-Version 1 is the bare zlib stream, which cannot start with the magic number.
+Plane i has byte i of every row. Before version 5, a zlib stream has the columns instead. Version 1 is the
+bare zlib stream, which cannot start with the magic number.
 """
 
 import enum
 import zlib
 
 import numpy as np
+import zstandard
 from numpy.typing import NDArray
 
 from guildhall.errors import IntegrityError
@@ -152,8 +154,8 @@ def get_periods(entries: Entries) -> NDArray[np.int64]:
 
 
 def encode_entries(entries: Entries) -> bytes:
-    columns = b"".join(entries[name].tobytes() for name in ENTRY_DTYPE.names or ())
-    return _HEADER + zlib.compress(columns, level=1)
+    rows = np.ascontiguousarray(entries, ENTRY_DTYPE).view(np.uint8).reshape(-1, ENTRY_DTYPE.itemsize)
+    return _HEADER + zstandard.ZstdCompressor(write_checksum=True).compress(rows.T.tobytes())
 
 
 def decode_entries(data: bytes) -> Entries:
@@ -161,11 +163,22 @@ def decode_entries(data: bytes) -> Entries:
     if data.startswith(_MAGIC) and len(data) >= len(_HEADER):
         version = data[len(_MAGIC)]
         ENTRIES_FORMAT.check_version(version)
-        return _decode_columns(data[len(_HEADER) :], _DTYPES_BY_VERSION.get(version, ENTRY_DTYPE))
+        if version == ENTRIES_FORMAT.version:
+            return _decode_planes(data[len(_HEADER) :])
+        return _decode_columns(data[len(_HEADER) :], _DTYPES_BY_VERSION.get(version, _VERSION_1_DTYPE))
     entries = _decode_columns(data, _VERSION_1_DTYPE)
     for name, value in _VERSION_1_VALUES.items():
         entries[name] = value
     return entries
+
+
+def _decode_planes(data: bytes) -> Entries:
+    try:
+        planes = np.frombuffer(zstandard.decompress(data), np.uint8).reshape(ENTRY_DTYPE.itemsize, -1)
+    # A damaged header can declare any size.
+    except (zstandard.ZstdError, MemoryError, ValueError) as error:
+        raise IntegrityError(f"entries cannot be decoded: {error}") from error
+    return planes.T.flatten().view(ENTRY_DTYPE)
 
 
 def _decode_columns(data: bytes, stored_dtype: np.dtype[np.void]) -> Entries:
