@@ -17,8 +17,7 @@ from guildhall.api.dispatch import BULK_DEADLINE_SECONDS
 from guildhall.client import Client
 from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, UnavailableError
 from guildhall.schemas import ProfileReceipt
-from guildhall.schemas.bulk_requests import BULK_OPERATIONS
-from guildhall.schemas.ordered_writes import TICKET_HEADER
+from guildhall.schemas.operations import TICKET_HEADER, TRAITS_BY_OPERATION
 from guildhall.schemas.problems import HEALTH_PATH, SupersededError
 from guildhall.transport import http
 from tests.support.certificates import CertificateFactory
@@ -224,4 +223,7 @@ def test_exactly_the_bulk_requests_outlast_the_servers_bulk_deadline(monkeypatch
         and re.fullmatch(re.sub(r"{\w+}", "[^/]+", operation.path), path)
     }
     assert bulk_routes == {(each.method, each.path) for each in OPERATIONS if each.kind == "bulk"}
-    assert sorted(map(" ".join, bulk_routes)) == sorted(BULK_OPERATIONS)
+    traits_by_operation = {f"{each.method} {each.path}": each.traits for each in OPERATIONS}
+    assert {
+        name: traits for name, traits in traits_by_operation.items() if any(traits)
+    } == TRAITS_BY_OPERATION

@@ -81,6 +81,7 @@ ALLOWED_CALLERS = {
     "GET /v1/months/{month}/payouts": READERS,
     "POST /v1/months/{month}/payouts/{member_id}": {"member"},
     "PUT /v1/months/{month}/payouts/{member_id}/payment": {"treasurer"},
+    "PUT /v1/months/{month}/payments": {"treasurer"},
     "GET /v1/restore": STAFF,
     "POST /v1/restore/review": {"operator"},
     "POST /v1/members/{member_id}/profile/confirmation": {"member"},
@@ -171,6 +172,7 @@ class Scenario:
             "currency": {"decimal_count": 2},
             "reconciliation": {"revenue_cents_by_month": {}, "payments": []},
             "payment": {"payment_reference": "transfer-1"},
+            "payments": {"member_ids": [MEMBER_ID], "payment_reference": "transfer-1"},
         }
         return msgspec.to_builtins(bodies.get(last_segment, {}))
 

@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.tokens import create_token, create_token_change, hash_token
-from guildhall.api.access import VETO_OPERATIONS
 from guildhall.api.app import OPERATIONS
 from guildhall.cli.main import main
 from guildhall.client import Client, statements
@@ -159,7 +158,7 @@ def test_expired_member_token_submits_a_veto_and_nothing_else(cluster, clients, 
     assert clients[member_id].get_profile(member_id).rules == (DenyAll(),)
     clients[member_id].edit_profile(member_id, 1, ())
 
-    for method, path in {(operation.method, operation.path) for operation in OPERATIONS} - VETO_OPERATIONS:
+    for method, path in ((each.method, each.path) for each in OPERATIONS if not each.traits.serves_veto):
         response = send_request(http, method, re.sub(r"\{.*?\}", member_id, path), token)
         assert_problem(response, 401, "the member token expired at")
 

@@ -285,6 +285,28 @@ def test_veto_names_the_rule_of_the_version_that_decided(cluster, clients, page)
     expect(page.locator("#profile")).to_contain_text(f"Replaced by version {successor.version}")
 
 
+@at_phone_width
+def test_long_table_is_cut_and_the_search_finds_an_omitted_member(cluster, page):
+    def add_members(route):
+        members = route.fetch().json()
+        route.fulfill(
+            json=[*members, *(members[0] | {"member_id": f"z-{index:04}"} for index in range(2000))]
+        )
+
+    def add_balances(route):
+        table = route.fetch().json()
+        table["balances"] |= {f"z-{index:04}": {"credit": index, "penalty": 0} for index in range(2000)}
+        route.fulfill(json=table)
+
+    page.route("**/v1/members", add_members)
+    page.route("**/v1/balances?*", add_balances)
+    submit_token(page, cluster.admin.read_token("auditor"))
+    expect(page.locator("#members tbody tr")).to_have_count(500)
+    expect(page.locator("#member-count")).to_contain_text("The first 500 are shown")
+    page.get_by_label("Search members").fill("z-1999")
+    expect(page.locator("#members tbody td")).to_have_text(["z-1999", "1,999"])
+
+
 def test_rules_in_force_are_shown_beside_a_pending_edit(cluster, clients, page):
     in_force = edit_profile(clients, "member-003", [MaxUpdateNorm(1000)])
     wait_for_entry(clients, "member-003", in_force.effective_step)

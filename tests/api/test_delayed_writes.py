@@ -26,7 +26,7 @@ from guildhall.errors import UnavailableError
 from guildhall.ledger.keyspace.configuration import write_configuration
 from guildhall.ledger.keyspace.transactions import Put
 from guildhall.ledger.months.treasury import Treasury
-from guildhall.schemas.ordered_writes import SUBJECTS_BY_OPERATION, TICKET_HEADER
+from guildhall.schemas.operations import TICKET_HEADER, TRAITS_BY_OPERATION
 from guildhall.transport.certificates import Authority, create_key_and_request
 from tests.api.test_races import MemoryAssets
 from tests.support.coroutines import run_async
@@ -114,6 +114,12 @@ OTHER_WRITES = [
         "PUT /v1/months/{month}/payouts/{member_id}/payment",
         "treasurer",
         {"payment_reference": "1"},
+        FIRST_MONTH,
+    ),
+    Write(
+        "PUT /v1/months/{month}/payments",
+        "treasurer",
+        {"member_ids": ["alder"], "payment_reference": "1"},
         FIRST_MONTH,
     ),
 ]
@@ -232,9 +238,9 @@ def test_every_write_is_covered():
         "PUT /v1/signed-checkpoints/{sequence}/cosignature",
     }
     assert {write.operation for write, _ in ALL_PAIRS} == writes
-    assert {write.operation for write, _ in OPPOSITE_PAIRS} | {RENEWAL.operation, VETO.operation} == set(
-        SUBJECTS_BY_OPERATION
-    )
+    assert {write.operation for write, _ in OPPOSITE_PAIRS} | {RENEWAL.operation, VETO.operation} == {
+        name for name, traits in TRAITS_BY_OPERATION.items() if traits.subject
+    }
 
 
 # Each attempt to issue a token has its own secret, which only its response contains.

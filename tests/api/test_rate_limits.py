@@ -6,7 +6,12 @@ import pytest
 
 from guildhall.accounting.events import TokenIssued
 from guildhall.api import rate_limits
-from guildhall.api.rate_limits import MEMBER_LIMITS, QueueFullError, RequestQueues
+from guildhall.api.rate_limits import (
+    BULK_BURST_CPU_SECONDS_PER_MEMBER,
+    MEMBER_LIMITS,
+    QueueFullError,
+    RequestQueues,
+)
 from guildhall.errors import NotFoundError, RateLimitError
 from guildhall.ledger.request_cost import add_cost
 from tests.support.coroutines import run_async
@@ -85,3 +90,14 @@ def test_pending_requests_are_bounded():
                 stack.enter_context(queue.admit_request())
             with pytest.raises(QueueFullError):
                 stack.enter_context(queue.admit_request())
+
+
+@run_async
+async def test_burst_of_bulk_requests_grows_with_the_cooperative():
+    member_counts = [4]
+    queues = RequestQueues(lambda: member_counts[-1])
+    async with queues.get_queue(CALLER, "bulk").run_request(max_wait_seconds=0):
+        add_cost(1000)
+    assert queues.get_queue(CALLER, "bulk").is_throttled
+    member_counts.append(round(1001 / BULK_BURST_CPU_SECONDS_PER_MEMBER))
+    assert not queues.get_queue(CALLER, "bulk").is_throttled

@@ -13,7 +13,7 @@ from guildhall.accounting.payouts import MAX_REFERENCE_LENGTH
 from guildhall.accounting.records import Head
 from guildhall.accounting.settlement import MAX_REVENUE_CENTS, Payment, Payout
 from guildhall.accounting.weighted_totals import WeightedTotals
-from guildhall.api.routes import restores
+from guildhall.api.routes import months, restores
 from guildhall.errors import InvalidInputError
 from guildhall.ledger.control.admission import MAX_CHANGE_BYTES, MAX_MEMBER_COUNT, ChangeAdmission
 from guildhall.ledger.control.control_log import MAX_APPEND_SIZE
@@ -110,6 +110,11 @@ def test_batch_of_payments_fits_one_transaction():
 def test_one_reconciliation_holds_a_year_of_payments():
     payment = Payment("2027-01", MEMBER_ID, MAX_REVENUE_CENTS, "r" * MAX_REFERENCE_LENGTH)
     assert len(msgspec.json.encode([payment] * MAX_MEMBER_COUNT * 12)) <= restores.MAX_BODY_BYTES
+
+
+def test_one_batch_of_payments_holds_all_members():
+    body = schemas.BatchPaymentRequest((MEMBER_ID,) * MAX_MEMBER_COUNT, "r" * MAX_REFERENCE_LENGTH)
+    assert len(msgspec.json.format(msgspec.json.encode(body))) <= months.MAX_BATCH_BODY_BYTES
 
 
 def test_one_review_holds_all_members():

@@ -10,6 +10,7 @@ from guildhall.accounting.payouts import complete_payouts
 from guildhall.accounting.settlement import Payment, allocate_revenue, compute_settlement, create_payout
 from guildhall.errors import ConflictError
 from guildhall.ledger.export import stream_export
+from guildhall.ledger.months.payout_table import read_payouts
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger
 
@@ -53,6 +54,38 @@ async def test_members_outside_the_payment_file_divide_the_remaining_revenue(
     path = tmp_path / "export"
     path.write_bytes(b"".join([chunk async for chunk in stream_export(ledger)]))
     assert sum(payout.payment_cents for payout in audit_export(path).payouts.values()) <= 1000
+
+
+@run_async
+async def test_batch_records_the_due_amounts_or_nothing():
+    treasury = (await create_restored_ledger()).treasury
+    await treasury.reconcile_payments(REVENUES, create_payments(alder=750), True)
+    with pytest.raises(ConflictError, match="already paid"):
+        await treasury.mark_all_paid(FIRST_MONTH, ["birch", "alder"], "batch")
+    assert len(await treasury.list_payouts(FIRST_MONTH)) == 1
+    for _ in range(2):
+        payouts = await treasury.mark_all_paid(FIRST_MONTH, ["birch", "cedar", "birch"], "batch")
+        assert [(each.amount_cents, each.payment_cents) for each in payouts] == [(300, 150), (200, 100)]
+        assert payouts == (await treasury.list_payouts(FIRST_MONTH))[1:]
+
+
+@run_async
+async def test_batch_does_not_replace_a_concurrent_single_payment(monkeypatch):
+    ledger = MemoryLedger()
+    await ledger.commit_step({"alder": 5, "birch": 3})
+    await ledger.treasury.settle_month(FIRST_MONTH, 800, end_early=True)
+
+    async def read_payouts_before_payment(store, month):
+        table = await read_payouts(store, month)
+        await ledger.treasury.mark_paid(FIRST_MONTH, "birch", "wire")
+        return table
+
+    monkeypatch.setattr("guildhall.ledger.months.treasury.read_payouts", read_payouts_before_payment)
+    with pytest.raises(ConflictError, match="already paid"):
+        await ledger.treasury.mark_all_paid(FIRST_MONTH, ["alder", "birch"], "batch")
+    assert [payout.payment_reference for payout in await ledger.treasury.list_payouts(FIRST_MONTH)] == [
+        "wire"
+    ]
 
 
 @run_async

@@ -7,7 +7,7 @@ import httpx
 from guildhall.client import Client
 from guildhall.data.examples import Example
 from guildhall.data.synthetic import SYNTHETIC_TASKS
-from guildhall.schemas.ordered_writes import TICKET_HEADER
+from guildhall.schemas.operations import TICKET_HEADER
 from tests.support.waiting import wait_until
 
 RETRY_SECONDS = 120

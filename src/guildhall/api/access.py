@@ -5,6 +5,7 @@ from guildhall.accounting.events import Change, TokenIssued, TokenRole
 from guildhall.accounting.tokens import get_expiry_time, hash_token, is_expired
 from guildhall.errors import PermissionDeniedError
 from guildhall.ledger.control.restrictions import is_veto
+from guildhall.schemas.operations import Traits
 from guildhall.schemas.problems import AuthenticationError
 
 Roles = tuple[TokenRole, ...]
@@ -14,18 +15,6 @@ READERS: Roles = (*STAFF, "member")
 ALL_ROLES: Roles = (*READERS, "enrollment")
 # The roles that may read profiles and probes: members only their own.
 PROFILE_READERS: Roles = ("operator", "auditor", "member")
-# The requests of `guildhall profile apply`. A member's nodes keep training after its token has expired, so
-# that token can still submit a veto.
-VETO_OPERATIONS = {
-    ("GET", "/v1/identity"),
-    ("GET", "/v1/cooperative"),
-    ("GET", "/v1/status"),
-    ("GET", "/v1/skills"),
-    ("GET", "/v1/members/{member_id}/profile"),
-    ("GET", "/v1/members/{member_id}/signing-context"),
-    ("POST", "/v1/tickets"),
-    ("PUT", "/v1/members/{member_id}/profile"),
-}
 
 
 def parse_bearer_token(authorization: str) -> str:
@@ -43,8 +32,8 @@ def authenticate_token(control: ControlState, token: str) -> TokenIssued:
     return caller
 
 
-def check_operation_expiry(caller: TokenIssued, method: str, path: str) -> None:
-    if is_expired(caller) and (method, path) not in VETO_OPERATIONS:
+def check_operation_expiry(caller: TokenIssued, traits: Traits) -> None:
+    if is_expired(caller) and not traits.serves_veto:
         raise _create_expiry_error(caller)
 
 

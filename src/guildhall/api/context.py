@@ -43,13 +43,17 @@ class Services:
         self.monitor = ClusterMonitor(ledger, tracker)
         self.signer = CheckpointSigner(ledger, derive_service_key(agent_authority.key))
         self.long_task_lock = asyncio.Lock()
-        self.queues = RequestQueues()
+        self.queues = RequestQueues(self._count_members)
         self.reads = ReadAdmission(self.views.read_view)
         self.refusals = RefusalPacer()
 
     @property
     def topology(self) -> Topology:
         return self.tracker.topology
+
+    def _count_members(self) -> int:
+        view = self.ledger.metadata.latest_view
+        return len(view.control.members) if view else 0
 
 
 @dataclass

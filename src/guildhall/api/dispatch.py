@@ -30,8 +30,7 @@ from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, U
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace.write_guard import GuardedStore, StaleReadError
 from guildhall.ledger.request_cost import add_cost
-from guildhall.schemas.bulk_requests import UPLOAD_SECONDS_PER_BYTE
-from guildhall.schemas.ordered_writes import TICKET_HEADER, requires_ticket
+from guildhall.schemas.operations import TICKET_HEADER, UPLOAD_SECONDS_PER_BYTE
 from guildhall.schemas.problems import BodyTooLargeError, MissingTicketError
 
 # A request's deadline in units of Topology.failure_timeout_seconds. It covers one etcd election.
@@ -116,7 +115,7 @@ class Exchange:
 
     def _authenticate_caller(self, view: LedgerView) -> TokenIssued:
         caller = authenticate_token(view.control, parse_bearer_token(self._request.headers["authorization"]))
-        check_operation_expiry(caller, self._operation.method, self._operation.path)
+        check_operation_expiry(caller, self._operation.traits)
         return caller
 
     def _require_connection(self) -> None:
@@ -128,7 +127,7 @@ class Exchange:
         add_cost(operation.base_cost_seconds)
         parameters = operation.parse_url_parameters(self._request)
         authorize_caller(context.caller, operation.roles, parameters.get("member_id"))
-        if requires_ticket(operation.method, operation.path) and TICKET_HEADER not in self._request.headers:
+        if operation.traits.requires_ticket and TICKET_HEADER not in self._request.headers:
             raise MissingTicketError(
                 f"{operation.method} {operation.path} needs a ticket, so that a delayed copy cannot override "
                 'a later decision: POST /v1/tickets returns {"ticket": "TICKET"}; send this request with '

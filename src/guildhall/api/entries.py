@@ -5,16 +5,17 @@ import itertools
 from collections.abc import Iterable, Iterator
 
 import numpy as np
-from numpy.typing import NDArray
 
 from guildhall.accounting.control import Member
 from guildhall.accounting.entries import Entries, Reason, Status
-from guildhall.formats.entries import Codec
+from guildhall.formats.entries import NOISE_NONCE_BYTES, Codec
 from guildhall.schemas import Entry, Visit
 
 # A chunk takes about 0.2 ms.
 ENTRIES_PER_CHUNK = 50
 
+# An enum attribute lookup costs as much as a field of an entry.
+_APPLIED, _VETOED = int(Status.APPLIED), int(Status.VETOED)
 _STATUS_NAMES = {status.value: status.name.lower() for status in Status}
 _REASON_NAMES = {reason.value: reason.name.lower() for reason in Reason if reason != Reason.NONE}
 _CODEC_NAMES = {codec.value: codec.name.lower() for codec in Codec}
@@ -39,7 +40,6 @@ _PATH_COLUMNS = [
     "exclusion_version",
     "is_protected",
     "has_noise",
-    "noise_nonce",
     "codec",
 ]
 
@@ -66,11 +66,14 @@ def _describe_chunk(entries: Entries, origins: Iterable[tuple[int, Member, str]]
     columns = (
         entries[_VERDICT_COLUMNS].tolist(),
         entries[_PATH_COLUMNS].tolist(),
+        np.ascontiguousarray(entries["noise_nonce"]).view(f"V{NOISE_NONCE_BYTES}").ravel().tolist(),
         entries["fingerprint"].tolist(),
         entries["skill_gains"].tolist(),
     )
     described = []
-    for (step, member, worker), verdict, path, fingerprint, gains in zip(origins, *columns, strict=True):
+    for (step, member, worker), verdict, path, nonce, fingerprint, gains in zip(
+        origins, *columns, strict=True
+    ):
         status, reason, profile_version, score, rule_index, measurement, period_exponent, *discounts = verdict
         discount, norm_discount = discounts
         entry = Entry(
@@ -80,10 +83,10 @@ def _describe_chunk(entries: Entries, origins: Iterable[tuple[int, Member, str]]
             reason=_REASON_NAMES.get(reason),
             profile_version=profile_version,
             score=score,
-            path=_describe_path(step, member, worker, *path),
-            fingerprint=fingerprint if status == Status.APPLIED else None,
-            rule_index=rule_index if status == Status.VETOED else None,
-            measurement=measurement if status == Status.VETOED else None,
+            path=_describe_path(step, member, worker, nonce, *path),
+            fingerprint=fingerprint if status == _APPLIED else None,
+            rule_index=rule_index if status == _VETOED else None,
+            measurement=measurement if status == _VETOED else None,
             skill_gains=tuple(gains) if any(gains) else (),
             discount=discount,
             period=1 << period_exponent,
@@ -97,6 +100,7 @@ def _describe_path(
     step: int,
     member: Member,
     worker: str,
+    noise_nonce: bytes,
     node_index: int,
     sample_start: int,
     sample_count: int,
@@ -106,7 +110,6 @@ def _describe_path(
     exclusion_version: int,
     is_protected: int,
     has_noise: int,
-    noise_nonce: NDArray[np.uint8],
     codec: int,
 ) -> tuple[Visit, ...]:
     if sample_count == 0:
@@ -122,7 +125,7 @@ def _describe_path(
         excluded_count=excluded_count,
         exclusion_version=exclusion_version or None,
         is_protected=bool(is_protected),
-        noise_nonce=noise_nonce.tobytes().hex() if has_noise else None,
+        noise_nonce=noise_nonce.hex() if has_noise else None,
         codec=_CODEC_NAMES[codec],
     )
     return (visit,)

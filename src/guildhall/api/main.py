@@ -21,8 +21,6 @@ from guildhall.transport.certificates import Authority
 
 # While a thread tokenizes or replays steps, the event loop waits this long after each system call.
 SWITCH_INTERVAL_SECONDS = 0.0002
-# Exceeds the objects of a response, so that they do not reach the old generation and start full collections.
-GC_THRESHOLD = 20_000
 
 
 def run_api(config: ApiConfig) -> None:
@@ -30,7 +28,6 @@ def run_api(config: ApiConfig) -> None:
     configure_process(config.name)
     unmap_freed_buffers()
     sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
-    gc.set_threshold(GC_THRESHOLD)
     start_metrics_server(config)
     run_until_signal(run_with_certificate_reports(config, functools.partial(serve_api, config)))
 

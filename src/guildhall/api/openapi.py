@@ -10,7 +10,7 @@ import msgspec
 from guildhall.api.operations import Operation, OperationGroup
 from guildhall.api.responses import BINARY_MEDIA_TYPE, JSON_MEDIA_TYPE
 from guildhall.schemas import ServerHealth
-from guildhall.schemas.ordered_writes import TICKET_HEADER, is_ordered_write, requires_ticket
+from guildhall.schemas.operations import TICKET_HEADER
 from guildhall.schemas.problems import ERROR_TYPES_BY_STATUS, HEALTH_PATH, PROBLEM_MEDIA_TYPE, Problem
 
 JsonObject = dict[str, Any]
@@ -92,8 +92,8 @@ def _describe_operation(operation: Operation, tag: str, components: _Components)
         description["parameters"] = [
             _describe_parameter(parameter, operation.path) for parameter in operation.url_parameters
         ]
-    if is_ordered_write(operation.method, operation.path):
-        is_required = requires_ticket(operation.method, operation.path)
+    if operation.traits.subject:
+        is_required = operation.traits.requires_ticket
         description.setdefault("parameters", []).append(TICKET_PARAMETER | {"required": is_required})
     errors = {str(status): _refer_to_error(status) for status in ERROR_TYPES_BY_STATUS}
     description |= {

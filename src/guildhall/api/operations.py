@@ -12,8 +12,7 @@ from starlette.requests import Request
 from guildhall.api.access import Roles
 from guildhall.api.rate_limits import RequestKind
 from guildhall.errors import InvalidInputError
-from guildhall.schemas.bulk_requests import is_bulk_request
-from guildhall.schemas.ordered_writes import SUBJECTS_BY_OPERATION
+from guildhall.schemas.operations import Traits, get_traits
 
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
 
@@ -36,6 +35,7 @@ class Operation:
     method: str
     path: str
     roles: Roles
+    traits: Traits
     kind: RequestKind
     max_body_bytes: int
     # The CPU time of a request, apart from its bytes and its replica reads.
@@ -59,7 +59,7 @@ class Operation:
 
     def get_subject(self, arguments: dict[str, Any]) -> str | None:
         """Return what the handler overwrites with arguments, or None if the operation needs no order."""
-        template = SUBJECTS_BY_OPERATION.get(f"{self.method} {self.path}")
+        template = self.traits.subject
         return None if template is None else template.format_map(arguments)
 
     def parse_url_parameters(self, request: Request) -> dict[str, Any]:
@@ -94,20 +94,17 @@ class OperationGroup:
         path: str,
         roles: Roles,
         *,
-        is_edit: bool = False,
         base_cost_seconds: float | None = None,
         max_body_bytes: int = DEFAULT_MAX_BODY_BYTES,
     ) -> Callable[[Handler], Handler]:
-        """Return a decorator that registers a handler. schemas.bulk_requests lists the bulk operations."""
-        is_bulk = is_bulk_request(method, path)
-        kind: RequestKind = (
-            "bulk" if is_bulk else "edit" if is_edit else "read" if method == "GET" else "write"
-        )
+        """Return a decorator that registers a handler. schemas.operations has its traits."""
+        traits = get_traits(method, path)
+        kind: RequestKind = traits.kind or ("read" if method == "GET" else "write")
         cost_seconds = base_cost_seconds or BASE_COST_SECONDS[kind]
 
         def register_handler(handler: Handler) -> Handler:
             self.operations.append(
-                Operation(method, path, roles, kind, max_body_bytes, cost_seconds, handler)
+                Operation(method, path, roles, traits, kind, max_body_bytes, cost_seconds, handler)
             )
             return handler
 

@@ -4,15 +4,14 @@ import asyncio
 import contextlib
 import time
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Literal, NamedTuple
 
 from guildhall.accounting.events import TokenIssued
 from guildhall.errors import RateLimitError
 from guildhall.ledger.request_cost import attribute_cost
 
-# A bulk request transfers a model or a dataset, or runs many ledger operations. Profile edits are a kind of
-# their own, so that a member's other requests never delay its veto.
+# See Traits.kind.
 RequestKind = Literal["read", "edit", "write", "bulk"]
 
 MAX_ADDRESS_COUNT = 16384
@@ -35,6 +34,9 @@ MEMBER_LIMITS: dict[RequestKind, CostLimit] = {
     "write": CostLimit(0.03, 1.0, max_running_count=4, max_pending_count=64),
     "bulk": CostLimit(0.1, 0.3, max_running_count=1, max_pending_count=16),
 }
+# A preview, a breakdown and an explanation compute every member's amount or standing. Bulk requests may
+# therefore have a burst of this much per member of the cooperative, which suffices for one of each.
+BULK_BURST_CPU_SECONDS_PER_MEMBER = 0.001
 STAFF_LIMITS: dict[RequestKind, CostLimit] = {
     "read": CostLimit(0.5, 10.0, max_running_count=16, max_pending_count=256),
     "edit": MEMBER_LIMITS["edit"],
@@ -59,6 +61,12 @@ class TokenBucket:
     def get_balance(self) -> float:
         return min(self._capacity, self._balance + (time.monotonic() - self._update_time) * self._rate)
 
+    def raise_capacity(self, capacity: float) -> None:
+        """Credit the increase. A lower capacity has no effect."""
+        if (increase := capacity - self._capacity) > 0:
+            self.withdraw_amount(-increase)
+            self._capacity = capacity
+
     def withdraw_amount(self, amount: float) -> None:
         self._balance = self.get_balance() - amount
         self._update_time = time.monotonic()
@@ -79,6 +87,9 @@ class RequestQueue:
     @property
     def is_throttled(self) -> bool:
         return self._bucket.get_balance() < 0
+
+    def raise_burst(self, cpu_seconds: float) -> None:
+        self._bucket.raise_capacity(cpu_seconds)
 
     @contextlib.contextmanager
     def admit_request(self) -> Iterator[None]:
@@ -120,7 +131,8 @@ class RequestQueue:
 
 
 class RequestQueues:
-    def __init__(self) -> None:
+    def __init__(self, count_members: Callable[[], int] = lambda: 0) -> None:
+        self._count_members = count_members
         self._queues: dict[tuple[str, RequestKind], RequestQueue] = {}
 
     def get_queue(self, caller: TokenIssued, kind: RequestKind) -> RequestQueue:
@@ -128,7 +140,10 @@ class RequestQueues:
         if (owner, kind) not in self._queues:
             limits = MEMBER_LIMITS if caller.member_id else STAFF_LIMITS
             self._queues[owner, kind] = RequestQueue(f"the {kind} requests of {owner}", limits[kind])
-        return self._queues[owner, kind]
+        queue = self._queues[owner, kind]
+        if kind == "bulk":
+            queue.raise_burst(BULK_BURST_CPU_SECONDS_PER_MEMBER * self._count_members())
+        return queue
 
 
 class AddressLimiter:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from guildhall.accounting.balances import Balances
-from guildhall.accounting.entries import Entries, Status, decode_entries
+from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.profiles import Profile
@@ -22,14 +22,13 @@ from guildhall.system.loading_cache import LoadingCache
 class CommittedStep:
     hash: str
     record: StepRecord
-    entries: Entries
 
 
 class LedgerReader:
     def __init__(self, replicas: ReplicaClient) -> None:
         self._replicas = replicas
         self._steps: LoadingCache[CommittedStep] = LoadingCache(max_size=128)
-        self._balances: LoadingCache[Balances] = LoadingCache(max_size=256)
+        self._balances: LoadingCache[Balances] = LoadingCache(max_size=128)
         self._history_points: LoadingCache[HistoryPoint] = LoadingCache(max_size=4096)
 
     async def get_step(self, view: LedgerView, step: int) -> CommittedStep:
@@ -37,8 +36,7 @@ class LedgerReader:
 
         async def load_step() -> CommittedStep:
             [data] = await self._replicas.get_records(view.head, step, step + 1)
-            record = decode_record(data)
-            return CommittedStep(compute_sha256(data), record, decode_entries(record.entries))
+            return CommittedStep(compute_sha256(data), decode_record(data))
 
         return await self._steps.get_value(_get_step_key(view, step), load_step)
 
@@ -56,7 +54,9 @@ class LedgerReader:
     async def get_history_point(self, view: LedgerView, version: int) -> HistoryPoint:
         async def load_point() -> HistoryPoint:
             step = await self.get_step(view, version - 1)
-            counts = np.bincount(step.entries["status"], minlength=len(Status)).tolist()
+            counts = np.bincount(
+                decode_entries(step.record.entries)["status"], minlength=len(Status)
+            ).tolist()
             return HistoryPoint(
                 version=version,
                 timestamp=step.record.timestamp,

@@ -15,8 +15,10 @@ MIN_REPORTED_SHARE = 0.3
 MIN_COMPARED_COUNT = 30
 
 
-def describe_standings(control: ControlState, standings: FlatRows, step: int) -> list[Standing]:
-    """Return one element per enrolled member. Findings do not require adopted pay rules."""
+def describe_standings(
+    control: ControlState, standings: FlatRows, step: int, member_id: str | None = None
+) -> list[Standing]:
+    """Describe each enrolled member, or only member_id. Findings do not require adopted pay rules."""
     members = control.list_enrolled_members()
     member_ids = list(control.members)
     rules = control.pay_rules or PayRules()
@@ -27,6 +29,8 @@ def describe_standings(control: ControlState, standings: FlatRows, step: int) ->
     rows = copy_rows(standings, len(member_ids))
     described = []
     for position, member in enumerate(members):
+        if member_id not in (None, member.member_id):
+            continue
         row = rows[member.index]
         norm_ratio = int(row["norm_ratios"][0]) / UNIT
         novelty_ratio = 1 - int(row["novelty_deficits"][0]) / UNIT

@@ -17,7 +17,7 @@ from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get, Put, TransactionStore
 from guildhall.ledger.keyspace.write_guard import WriteGuard, create_revision_condition
-from guildhall.schemas.ordered_writes import TICKET_HEADER
+from guildhall.schemas.operations import TICKET_HEADER
 from guildhall.schemas.problems import SupersededError
 
 MAX_EARLIER_REQUEST_COUNT = 16

@@ -116,7 +116,7 @@ def mark_paid(
         selected_ids = _validate_member_ids(client, member_ids)
     else:
         selected_ids = [payment.member_id for payment in _fetch_payments(client, month, include_paid=False)]
-    payments = [client.mark_paid(month, member_id, reference) for member_id in selected_ids]
+    payments = client.mark_all_paid(month, selected_ids, reference)
     print(f"Marked {_summarize_payments(payments, get_currency(client))} as paid.")
 
 

@@ -27,8 +27,7 @@ from guildhall.data.examples import Example
 from guildhall.errors import GuildhallError, PermissionDeniedError
 from guildhall.proofs.checkpoints import AuditedCheckpoint, CheckpointBody, Proof, SignedCheckpoint
 from guildhall.proofs.signatures import Signature
-from guildhall.schemas.bulk_requests import UPLOAD_SECONDS_PER_BYTE, is_bulk_request
-from guildhall.schemas.ordered_writes import TICKET_HEADER, is_ordered_write
+from guildhall.schemas.operations import TICKET_HEADER, UPLOAD_SECONDS_PER_BYTE, get_traits
 from guildhall.schemas.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
 from guildhall.schemas.problems import AuthenticationError, SupersededError
 from guildhall.system.durable_files import replace_file_atomically
@@ -401,6 +400,10 @@ class Client:
         path = f"{_get_payout_path(month, member_id)}/payment"
         return self._call("PUT", path, Payout, schemas.PaymentRequest(payment_reference))
 
+    def mark_all_paid(self, month: str, member_ids: Sequence[str], payment_reference: str) -> list[Payout]:
+        body = schemas.BatchPaymentRequest(tuple(member_ids), payment_reference)
+        return self._call("PUT", f"{_get_month_path(month)}/payments", list[Payout], body)
+
     # Signed checkpoints. proofs.verification verifies what these methods return.
 
     def sign_checkpoint(self) -> SignedCheckpoint:
@@ -509,8 +512,8 @@ class Client:
         allows_ticket: bool = True,
     ) -> T:
         path = f"/v1{path}"
-        timeout_seconds = REQUEST_TIMEOUT_SECONDS
-        if is_bulk_request(method, path):
+        traits, timeout_seconds = get_traits(method, path), REQUEST_TIMEOUT_SECONDS
+        if traits.kind == "bulk":
             timeout_seconds = BULK_TIMEOUT_SECONDS + UPLOAD_SECONDS_PER_BYTE * len(content or b"")
         send_request = functools.partial(
             self._session.send_request,
@@ -521,7 +524,7 @@ class Client:
             timeout_seconds=timeout_seconds,
             content=content,
         )
-        if allows_ticket and is_ordered_write(method, path):
+        if allows_ticket and traits.subject:
             return self._send_with_ticket(send_request)
         return send_request()
 

@@ -80,6 +80,11 @@ class PaymentRequest(RequestBody, frozen=True):
     payment_reference: str
 
 
+class BatchPaymentRequest(RequestBody, frozen=True):
+    member_ids: tuple[Identifier, ...]
+    payment_reference: str
+
+
 class TokenRequest(RequestBody, frozen=True, omit_defaults=True):
     """member_id is required for the member and enrollment roles, and refused for the others."""
 
@@ -239,7 +244,7 @@ class History(Struct, frozen=True):
     steps_per_second: float | None
 
 
-class Visit(Struct, frozen=True, kw_only=True):
+class Visit(Struct, frozen=True, kw_only=True, gc=False):
     """Positions [sample_start, sample_start + sample_count) of a node's permuted sample sequence."""
 
     node_id: str
@@ -262,7 +267,7 @@ class Visit(Struct, frozen=True, kw_only=True):
     codec: str = "float32"
 
 
-class Entry(Struct, frozen=True, kw_only=True):
+class Entry(Struct, frozen=True, kw_only=True, gc=False):
     """One member's result in one step.
 
     status is applied, vetoed or skipped. An applied entry has a fingerprint, a score in units of 1e-9 loss

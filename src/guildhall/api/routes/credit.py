@@ -1,22 +1,22 @@
 """Steps, entries and balances."""
 
+import itertools
 from collections.abc import Iterator
 from typing import Annotated
 
-from msgspec import UNSET, Meta, UnsetType
+from msgspec import UNSET, Meta
 from msgspec.structs import replace
 
 from guildhall import schemas
-from guildhall.accounting.balances import Balances
 from guildhall.accounting.control import Member
-from guildhall.accounting.entries import Entries
+from guildhall.accounting.entries import Entries, decode_entries
 from guildhall.accounting.months import get_month_of_step
 from guildhall.accounting.noise_floor import SAMPLE_WEIGHT, sum_noise_weights
+from guildhall.accounting.records import StepRecord
 from guildhall.api.access import READERS, STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.entries import describe_entries
 from guildhall.api.operations import OperationGroup, UrlNumber
-from guildhall.api.reader import CommittedStep
 
 group = OperationGroup("credit")
 
@@ -35,7 +35,7 @@ async def get_balance(
     member = context.view.control.get_member(member_id)
     version = context.view.head.model_version if model_version is None else model_version
     balances = await context.services.reader.get_balances(context.view, version)
-    sample_total = _get_sample_total(balances, member, include_samples)
+    sample_total = int(balances.get_sample_counts(member.index)[0]) if include_samples else UNSET
     return schemas.Balance(
         *balances.get_totals(member.index), version, applied_sample_thousandths=sample_total
     )
@@ -48,12 +48,16 @@ async def get_balances(
     """Return every member's credit and penalty at model_version, by default the latest."""
     version = context.view.head.model_version if model_version is None else model_version
     balances = await context.services.reader.get_balances(context.view, version)
+    rows = zip(
+        balances.credit.tolist(), balances.penalty.tolist(), balances.sample_count.tolist(), strict=True
+    )
     totals = {
         member_id: schemas.Totals(
-            *balances.get_totals(member.index),
-            applied_sample_thousandths=_get_sample_total(balances, member, include_samples),
+            credit, penalty, applied_sample_thousandths=count if include_samples else UNSET
         )
-        for member_id, member in context.view.control.members.items()
+        for member_id, (credit, penalty, count) in zip(
+            context.view.control.members, itertools.chain(rows, itertools.repeat((0, 0, 0))), strict=False
+        )
     }
     return schemas.BalanceTable(version, totals)
 
@@ -85,7 +89,7 @@ async def get_entries(
 async def get_step(context: RequestContext, step: UrlNumber) -> schemas.Step:
     """Return a step, or 404 until it is committed. A member receives only its own entry."""
     committed = await context.services.reader.get_step(context.view, step)
-    record = committed.record
+    record, entries = committed.record, decode_entries(committed.record.entries)
     return schemas.Step(
         step=step,
         hash=committed.hash,
@@ -102,28 +106,26 @@ async def get_step(context: RequestContext, step: UrlNumber) -> schemas.Step:
         validation_loss=await context.services.reader.get_validation_loss(context.view, step + 1),
         weights_sha256=record.weights_sha256,
         backends=record.backends,
-        noise_sample_count=sum_noise_weights(committed.entries, record.supplementary_noise) / SAMPLE_WEIGHT,
+        noise_sample_count=sum_noise_weights(entries, record.supplementary_noise) / SAMPLE_WEIGHT,
         # With its fingerprint, a member would obtain that of the updates without this noise.
         supplementary_noise=tuple(
             schemas.SupplementaryNoise(noise.source, noise.weight / SAMPLE_WEIGHT)
             for noise in record.supplementary_noise
         ),
-        entries=await _list_visible_entries(context, committed),
+        entries=await _list_visible_entries(context, record, entries),
     )
 
 
-def _get_sample_total(balances: Balances, member: Member, is_included: bool) -> int | UnsetType:
-    return int(balances.get_sample_counts(member.index)[0]) if is_included else UNSET
-
-
-async def _list_visible_entries(context: RequestContext, committed: CommittedStep) -> list[schemas.Entry]:
-    control, entries = context.view.control, committed.entries
+async def _list_visible_entries(
+    context: RequestContext, record: StepRecord, entries: Entries
+) -> list[schemas.Entry]:
+    control = context.view.control
     if context.caller.member_id is not None:
         entries = entries[entries["member_index"] == control.get_member(context.caller.member_id).index]
-    members, workers = list(control.members.values()), dict(enumerate(committed.record.workers))
+    members, workers = list(control.members.values()), dict(enumerate(record.workers))
     origins = (
         # The worker_index of an entry without a visit has no meaning.
-        (committed.record.step, members[member_index], workers.get(worker_index, ""))
+        (record.step, members[member_index], workers.get(worker_index, ""))
         for member_index, worker_index in entries[["member_index", "worker_index"]].tolist()
     )
     return await _describe_entries(context, entries, origins)

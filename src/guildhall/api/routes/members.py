@@ -1,5 +1,6 @@
 """Membership, and the certificates of members' nodes."""
 
+import asyncio
 import contextlib
 
 import msgspec
@@ -21,7 +22,8 @@ group = OperationGroup("members")
 @group.add_operation("GET", "/v1/members", STAFF)
 async def list_members(context: RequestContext) -> list[schemas.MemberInfo]:
     """List the members in admission order, departed ones included."""
-    return [_describe_member(member) for member in context.view.control.members.values()]
+    members = context.view.control.members.values()
+    return await asyncio.to_thread(lambda: [_describe_member(member) for member in members])
 
 
 @group.add_operation("GET", "/v1/members/{member_id}", READERS)

@@ -20,6 +20,9 @@ from guildhall.schemas.pay_schemas import AdjustmentRequest
 
 group = OperationGroup("months")
 
+# Holds the member_id of every member.
+MAX_BATCH_BODY_BYTES = 1 << 20
+
 
 @group.add_operation("PUT", "/v1/currency", ("treasurer",))
 async def confirm_currency(context: RequestContext, body: schemas.CurrencyConfirmation) -> Currency:
@@ -134,12 +137,30 @@ async def mark_paid(
     context: RequestContext, month: str, member_id: str, body: schemas.PaymentRequest
 ) -> Payout:
     """Record the transfer of a payout. Idempotent; another payment_reference gets 409."""
-    if is_damaged_reference(body.payment_reference):
+    _require_intact_reference(body.payment_reference)
+    return await context.treasury.mark_paid(month, member_id, body.payment_reference)
+
+
+@group.add_operation(
+    "PUT", "/v1/months/{month}/payments", ("treasurer",), max_body_bytes=MAX_BATCH_BODY_BYTES
+)
+async def mark_all_paid(
+    context: RequestContext, month: str, body: schemas.BatchPaymentRequest
+) -> list[Payout]:
+    """Record the transfers of several members' payouts. Idempotent, so repeat it after an interruption.
+
+    409 if one of them is paid with another payment_reference.
+    """
+    _require_intact_reference(body.payment_reference)
+    return await context.treasury.mark_all_paid(month, body.member_ids, body.payment_reference)
+
+
+def _require_intact_reference(payment_reference: str) -> None:
+    if is_damaged_reference(payment_reference):
         raise InvalidInputError(
-            f"payment_reference={body.payment_reference!r} is a value that a spreadsheet has changed; "
+            f"{payment_reference=} is a value that a spreadsheet has changed; "
             "copy the reference from the bank's record"
         )
-    return await context.treasury.mark_paid(month, member_id, body.payment_reference)
 
 
 def _select_visible_adjustments(
@@ -149,8 +170,11 @@ def _select_visible_adjustments(
 
 
 def _select_visible_amounts(context: RequestContext, settlement: Settlement) -> Settlement:
+    if (member_id := context.caller.member_id) is None:
+        return settlement
+
     def select_rows(table: dict[str, int]) -> dict[str, int]:
-        return {key: value for key, value in table.items() if can_access_member(context.caller, key)}
+        return {member_id: table[member_id]} if member_id in table else {}
 
     return replace(
         settlement,

@@ -56,19 +56,7 @@ async def schedule_pay_rules(
 @group.add_operation("GET", "/v1/standings", READERS)
 async def list_standings(context: RequestContext) -> list[Standing]:
     """Report each enrolled member's quota, discount and duplicate samples. A member receives only its own."""
-    view = context.view
-    try:
-        checkpoint = await load_planner_state(context.ledger.replicas, view.head)
-    except ExpiredError as error:
-        raise UnavailableError(
-            f"model_version={view.head.model_version} expired while this request was delayed"
-        ) from error
-    standings = await asyncio.to_thread(
-        describe_standings, view.control, checkpoint.standings, view.head.model_version
-    )
-    if (member_id := context.caller.member_id) is None:
-        return standings
-    return [replace(each, copied_member_id=None) for each in standings if each.member_id == member_id]
+    return await _read_standings(context, context.caller.member_id)
 
 
 @group.add_operation("GET", "/v1/members/{member_id}/explanation", READERS)
@@ -78,7 +66,7 @@ async def get_explanation(context: RequestContext, member_id: str) -> Explanatio
     member = view.control.get_member(member_id)
     start_step = max(0, view.head.model_version - EXPLAINED_STEP_COUNT)
     page = await get_entries(context, member_id, start_step, EXPLAINED_STEP_COUNT)
-    standing = next((each for each in await list_standings(context) if each.member_id == member_id), None)
+    standing = next(iter(await _read_standings(context, member_id)), None)
     pause_reason = view.control.pause_reason or context.services.monitor.get_pause_reason(view)
     return explain_earnings(member, page.entries, standing, pause_reason, datetime.now(UTC))
 
@@ -109,6 +97,22 @@ async def get_breakdown(
     return await context.services.breakdowns.create_breakdown(
         view, started_month, member, revenue_cents, names_subjects=context.caller.role in PROFILE_READERS
     )
+
+
+async def _read_standings(context: RequestContext, member_id: str | None) -> list[Standing]:
+    view = context.view
+    try:
+        checkpoint = await load_planner_state(context.ledger.replicas, view.head)
+    except ExpiredError as error:
+        raise UnavailableError(
+            f"model_version={view.head.model_version} expired while this request was delayed"
+        ) from error
+    standings = await asyncio.to_thread(
+        describe_standings, view.control, checkpoint.standings, view.head.model_version, member_id
+    )
+    if context.caller.member_id is None:
+        return standings
+    return [replace(each, copied_member_id=None) for each in standings]
 
 
 def _get_latest_rules(control: ControlState) -> PayRules | None:

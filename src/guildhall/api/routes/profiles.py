@@ -20,7 +20,7 @@ async def get_profile(context: RequestContext, member_id: str, version: UrlNumbe
     return await context.services.reader.get_profile(context.view, member_id, version)
 
 
-@group.add_operation("PUT", "/v1/members/{member_id}/profile", ("member",), is_edit=True)
+@group.add_operation("PUT", "/v1/members/{member_id}/profile", ("member",))
 async def edit_profile(
     context: RequestContext, member_id: str, body: schemas.ProfileEdit
 ) -> schemas.ProfileReceipt:
@@ -50,7 +50,6 @@ async def edit_profile(
     "GET",
     "/v1/members/{member_id}/signing-context",
     (*PROFILE_READERS, "enrollment"),
-    is_edit=True,
     base_cost_seconds=BASE_COST_SECONDS["read"],
 )
 async def get_signing_context(context: RequestContext, member_id: str) -> schemas.SigningContext:

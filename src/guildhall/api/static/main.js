@@ -10,6 +10,8 @@ import { createFragment, getSelection, updateLinks } from "./selection.js";
 import { showSettlementControls } from "./settlement.js";
 
 const REFRESH_INTERVAL_MS = 2000;
+// Staff download about 1 KB per member in each refresh, so they refresh a large cooperative less often.
+const REFRESH_INTERVAL_MS_PER_MEMBER = 2;
 const MESSAGE_KEY = "guildhall-sign-in-message";
 
 let refreshController = new AbortController();
@@ -30,9 +32,10 @@ async function refreshDashboard() {
   if (signal.aborted) return;
   if (outcome.status === "fulfilled") showAlert("");
   else showFailure(outcome.reason);
-  refreshTimer = setTimeout(refreshDashboard, REFRESH_INTERVAL_MS);
+  refreshTimer = setTimeout(refreshDashboard, Math.max(REFRESH_INTERVAL_MS, outcome.value ?? 0));
 }
 
+// Returns the minimum time until the next refresh, in milliseconds.
 async function refreshPanels(signal) {
   const inputs = await loadSharedInputs().catch((error) => {
     if (!signal.aborted) showOutage();
@@ -46,6 +49,7 @@ async function refreshPanels(signal) {
   // A failure is reported only after the other panels have finished, so the retry does not abort them.
   await Promise.allSettled(refreshes);
   await Promise.all(refreshes);
+  return inputs.identity.member_id === null ? REFRESH_INTERVAL_MS_PER_MEMBER * inputs.cooperative.member_count : 0;
 }
 
 async function loadSharedInputs() {

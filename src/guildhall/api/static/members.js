@@ -5,6 +5,9 @@ import { createBadge, createTable, getElement, setContent } from "./elements.js"
 import { formatCount, formatInteger } from "./format.js";
 import { createLink, getSelection } from "./selection.js";
 
+// Refreshing a table of thousands of rows makes the page unresponsive.
+export const MAX_TABLE_ROWS = 500;
+
 export const getNetCredit = ({ credit, penalty }) => BigInt(credit) - BigInt(penalty);
 
 export async function loadMembers({ identity, health }) {
@@ -18,13 +21,18 @@ export async function loadMembers({ identity, health }) {
 }
 
 function createMemberTable(members) {
-  const matches = members.filter((member) => matchesSearch(member.member_id, "member-search"));
-  setContent("member-count", `${matches.length} of ${formatCount(members.length, "member")}`);
+  const [matches, description] = searchMembers(members, (member) => member.member_id, "member-search");
+  setContent("member-count", description);
   return createTable({ Member: "name", "Net credit": "number" }, matches.map(createCells));
 }
 
-export function matchesSearch(memberId, inputId) {
-  return getElement(inputId).value.toLowerCase().split(/\s+/).every((word) => memberId.includes(word));
+// Returns the rows to show for the search field inputId, and a description of their number.
+export function searchMembers(rows, getMemberId, inputId) {
+  const words = getElement(inputId).value.toLowerCase().split(/\s+/);
+  const matches = rows.filter((row) => words.every((word) => getMemberId(row).includes(word)));
+  const count = `${formatInteger(matches.length)} of ${formatCount(rows.length, "member")}`;
+  const omission = matches.length > MAX_TABLE_ROWS ? `. The first ${MAX_TABLE_ROWS} are shown; search for others.` : "";
+  return [matches.slice(0, MAX_TABLE_ROWS), count + omission];
 }
 
 function createCells(member) {

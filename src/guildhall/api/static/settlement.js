@@ -2,8 +2,8 @@
 
 import { fetchCachedJson, fetchJson } from "./api.js";
 import { createBadge, createElement, createMetric, createNote, createTable, getElement, setContent } from "./elements.js";
-import { formatAmount, formatCount, formatRange } from "./format.js";
-import { createMemberLink, matchesSearch } from "./members.js";
+import { formatAmount, formatRange } from "./format.js";
+import { createMemberLink, searchMembers } from "./members.js";
 import { getPreviewPath, loadExplainedPreview } from "./preview.js";
 import { loadPreviewRevenue } from "./revenue.js";
 import { listReductions } from "./wording.js";
@@ -64,8 +64,7 @@ function createSummary(label, settlement, cooperative) {
 
 // describeState returns the nodes that follow a member's name.
 function createAmounts(settlement, describeState, identity, cooperative) {
-  const memberIds = Object.keys(settlement.amounts);
-  const matches = memberIds.filter((memberId) => matchesSearch(memberId, "settlement-search"));
+  const [matches, count] = searchMembers(Object.keys(settlement.amounts), (key) => key, "settlement-search");
   const rows = matches.map((memberId) => {
     const notes = listReductions(settlement, memberId).map((sentence) => createNote(sentence));
     const link = createMemberLink(memberId, "breakdown-card");
@@ -80,8 +79,7 @@ function createAmounts(settlement, describeState, identity, cooperative) {
   }
   const createCells = ([label, cents]) => [label, formatAmount(cents, cooperative)];
   const table = createTable(COLUMNS, rows.map(createCells), totals.map(createCells));
-  const count = isStaff ? `${matches.length} of ${formatCount(memberIds.length, "member")}` : "";
-  return [createNote(count), createElement("div", { class: "scroll" }, table)];
+  return [createNote(isStaff ? count : ""), createElement("div", { class: "scroll" }, table)];
 }
 
 // Returns the payouts by member ID, or null between a restore and the treasurer's reconciliation.

@@ -3,7 +3,7 @@
 import { fetchJson } from "./api.js";
 import { createBadge, createElement, createNote, createTable } from "./elements.js";
 import { formatCount, formatInteger, formatTime } from "./format.js";
-import { createMemberLink } from "./members.js";
+import { MAX_TABLE_ROWS, createMemberLink } from "./members.js";
 import { canReadProfiles, fetchProfile } from "./profile.js";
 import { createLink } from "./selection.js";
 import {
@@ -32,7 +32,8 @@ export async function loadStep({ identity, cooperative, health, selection }) {
   ];
   const isSelected = (entry) => entry.member_id === selection.member;
   step.entries.sort((first, second) => isSelected(second) - isSelected(first));
-  const rows = await Promise.all(step.entries.map((entry) => loadCells(entry, identity)));
+  if (step.entries.length > MAX_TABLE_ROWS) summary.push(`${MAX_TABLE_ROWS} shown, the selected member first`);
+  const rows = await Promise.all(step.entries.slice(0, MAX_TABLE_ROWS).map((entry) => loadCells(entry, identity)));
   return [createNote(summary.join(" · ")), createTable(COLUMNS, rows)];
 }
 

@@ -1,4 +1,4 @@
-"""A month's payouts in a restored ledger, where what is due to one member depends on the other payments."""
+"""All payouts of a month. After a restore, what is due to one member depends on the other payments."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -23,6 +23,8 @@ class PayoutTable(NamedTuple):
     allows_differences: bool
     # Holds until the next store_payments.
     is_unchanged: RevisionCondition
+    # By key. A request, or a single payment in a ledger that was never restored, changes only its own.
+    revisions: dict[str, int]
 
 
 def get_payout_key(payout: Payout) -> str:
@@ -44,18 +46,19 @@ async def read_payouts(store: TransactionStore, month: str) -> PayoutTable:
         ],
         key in result.values and result.values[key].value == _ALLOWS_DIFFERENCES,
         create_revision_condition(result, key),
+        {each.key: each.mod_revision for each in result.values.values()},
     )
 
 
 async def store_payments(store: TransactionStore, table: PayoutTable, payouts: Sequence[Payout]) -> bool:
-    """Store paid payouts, unless another payment has followed table. After False, some may be stored."""
+    """Store paid payouts, unless they or other payments have changed. After False, some may be stored."""
     condition = table.is_unchanged
     rewrite = Put(condition.key, _ALLOWS_DIFFERENCES if table.allows_differences else b"")
     writes = [Put(get_payout_key(payout), keys.encode_value(payout)) for payout in payouts]
     for start in range(0, len(writes), MAX_PAYMENTS_PER_WRITE):
-        result = await store.run_transaction(
-            [condition], [rewrite, *writes[start : start + MAX_PAYMENTS_PER_WRITE]]
-        )
+        batch = writes[start : start + MAX_PAYMENTS_PER_WRITE]
+        conditions = (RevisionCondition(write.key, table.revisions.get(write.key, 0)) for write in batch)
+        result = await store.run_transaction([condition, *conditions], [rewrite, *batch])
         if not result.succeeded:
             return False
         condition = RevisionCondition(condition.key, result.revision)

@@ -225,21 +225,36 @@ class Treasury:
         # Only a restore makes a transfer differ, so other ledgers skip the read of all payouts.
         if not is_restored:
             return payout
-        return replace(
-            payout, amount_cents=_get_due_cents(settlement, await self.list_payouts(month), payout)
-        )
+        due = complete_payouts(settlement, await self.list_payouts(month))[member_id]
+        return replace(payout, amount_cents=due.payment_cents)
 
     async def mark_paid(self, month: str, member_id: str, payment_reference: str) -> Payout:
         """Record the transfer of a payout, requested or not. Raises ConflictError for a second reference."""
         validate_reference(payment_reference)
         settlement, is_restored = await self._read_payable_settlement(month, member_id)
-        unpaid = create_payout(settlement, member_id)
         if is_restored:
-            stored = await self._store_due_payment(settlement, unpaid, payment_reference)
-        else:
-            stored = await self._store_payment(unpaid, payment_reference)
+            return (await self.mark_all_paid(month, [member_id], payment_reference))[0]
+        stored = await self._store_payment(create_payout(settlement, member_id), payment_reference)
         require_reference(stored, payment_reference)
         return stored
+
+    async def mark_all_paid(
+        self, month: str, member_ids: Sequence[str], payment_reference: str
+    ) -> list[Payout]:
+        """Like mark_paid for each distinct member, with the amounts that the month's other payments leave."""
+        validate_reference(payment_reference)
+        settlement, _ = await self._read_payable_settlement(month, *member_ids)
+        while True:
+            table = await read_payouts(self._store, month)
+            current, paid, added = complete_payouts(settlement, table.payouts), [], []
+            for member_id in dict.fromkeys(member_ids):
+                unpaid = create_payout(settlement, member_id)
+                if not (payout := current.get(member_id, unpaid)).is_paid:
+                    added.append(payout := record_transfer(unpaid, payout.amount_cents, payment_reference))
+                require_reference(payout, payment_reference)
+                paid.append(payout)
+            if await store_payments(self._store, table, added):
+                return paid
 
     async def list_due_payouts(self, month: str, include_unrequested: bool) -> list[Payout]:
         """Like list_payouts, but amount_cents of an unpaid payout is what is due; see complete_payouts.
@@ -390,11 +405,12 @@ class Treasury:
 
         return await self._settlements.read_settlement(self._store, view, month, recompute)
 
-    async def _read_payable_settlement(self, month: str, member_id: str) -> tuple[Settlement, bool]:
+    async def _read_payable_settlement(self, month: str, *member_ids: str) -> tuple[Settlement, bool]:
         """Return the settlement of month, and whether the ledger was ever restored."""
         view = await self._metadata.read_view()
         view.control.restore.require_reconciliation()
-        view.control.get_member(member_id)
+        for member_id in member_ids:
+            view.control.get_member(member_id)
         if not _is_settled(view, month):
             raise ConflictError(f"month={month} is not settled, so it has no payouts yet")
         return await self._read_settlement(view, month), view.control.restore.step is not None
@@ -407,21 +423,6 @@ class Treasury:
             stored = await self._store_payout(payout, ValueCondition(key, keys.encode_value(unpaid)))
         return stored
 
-    async def _store_due_payment(
-        self, settlement: Settlement, unpaid: Payout, payment_reference: str
-    ) -> Payout:
-        """Like _store_payment, for the amount that the month's other payments leave."""
-        while True:
-            table = await read_payouts(self._store, settlement.month)
-            for stored in table.payouts:
-                if stored.member_id == unpaid.member_id and stored.is_paid:
-                    return stored
-            payout = record_transfer(
-                unpaid, _get_due_cents(settlement, table.payouts, unpaid), payment_reference
-            )
-            if await store_payments(self._store, table, [payout]):
-                return payout
-
     async def _store_payout(self, payout: Payout, condition: Condition) -> Payout:
         """Write payout if condition holds, and return the stored payout in either case."""
         key = get_payout_key(payout)
@@ -433,11 +434,6 @@ class Treasury:
 def _is_settled(view: LedgerView, month: str) -> bool:
     found = find_month(view.months, month)
     return found is not None and found.is_settled
-
-
-def _get_due_cents(settlement: Settlement, stored: Sequence[Payout], unpaid: Payout) -> int:
-    """Return the cents that are due for unpaid, or that were transferred for it."""
-    return complete_payouts(settlement, stored).get(unpaid.member_id, unpaid).payment_cents
 
 
 def _require_revenue(settlement: Settlement, revenue_cents: int) -> Settlement:

@@ -17,7 +17,7 @@ from guildhall.accounting.records import compute_sha256
 from guildhall.cluster.admin import AdminDirectory
 from guildhall.errors import UnavailableError
 from guildhall.schemas import WriteTicket
-from guildhall.schemas.ordered_writes import TICKET_HEADER
+from guildhall.schemas.operations import TICKET_HEADER
 from guildhall.system.task_set import TaskSet
 from guildhall.testing.recording.history import NULL, Operation, OperationKind, Request, read_clock
 from guildhall.transport.hedging import HedgedRequest
