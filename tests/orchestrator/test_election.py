@@ -43,6 +43,18 @@ def test_heartbeats_prevent_a_takeover():
     )
 
 
+def test_leader_that_most_workers_have_lost_needs_a_recent_heartbeat():
+    def list_decisions(get_revision):
+        election = Election("self", 10)
+        leaders = ((now, Leader(4, "other", get_revision(now))) for now in range(7))
+        return [
+            election.observe_leader(each, now, now, has_workers=True, is_lost=True) for now, each in leaders
+        ]
+
+    assert list_decisions(lambda _: 1) == [False] * 5 + [True] * 2
+    assert not any(list_decisions(lambda now: now // 2))
+
+
 def test_slow_reads_do_not_count_as_missing_heartbeats():
     election = Election("self", 1)
 

@@ -11,7 +11,7 @@ import msgspec
 from guildhall.config import Endpoint, OrchestratorConfig
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.formats.wire.protocols import ORCHESTRATOR_PROTOCOL
-from guildhall.formats.wire.step_messages import UpdateConfiguration, WorkerMessage
+from guildhall.formats.wire.step_messages import LeaderLost, UpdateConfiguration, WorkerMessage
 from guildhall.orchestrator.metrics import CONNECTED_WORKERS
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
@@ -64,6 +64,8 @@ class WorkerConnections:
         self._connections: dict[str, Connection] = {}
         # Of those, the ones that are not in pool.
         self._avoided_names: set[str] = set()
+        # By worker name, the epoch of its latest LeaderLost.
+        self._lost_epochs: dict[str, int] = {}
 
     def send_messages(self, sends: Iterable[Send]) -> None:
         for send in sends:
@@ -73,6 +75,10 @@ class WorkerConnections:
 
     def close_connection(self, name: str, reason: str) -> None:
         self._connections[name].close(reason)
+
+    def is_leader_lost(self, epoch: int) -> bool:
+        names = self.pool.connected_names
+        return 2 * sum(self._lost_epochs.get(name) == epoch for name in names) > len(names)
 
     def close_silent_neighbors(self, name: str) -> None:
         """If the host of a failed worker has failed, its other workers must not join the next epoch."""
@@ -168,5 +174,7 @@ class WorkerConnections:
             self._connections.pop(name).close()
 
     def _handle_message(self, name: str, message: WorkerMessage) -> None:
-        if self.listener:
+        if isinstance(message, LeaderLost):
+            self._lost_epochs[name] = message.epoch
+        elif self.listener:
             self.listener.handle_message(name, message)

@@ -12,9 +12,14 @@ from guildhall.transport.slow_peers import Hold, SlowPeerDetector
 # An orchestrator that has yielded or reaches no worker waits this many failure timeouts before it takes
 # over, so that a better connected one is first.
 IMPAIRED_TIMEOUT_FACTOR = 3
+# A leader that most workers have lost is replaced once its heartbeat is this many failure timeouts old. Their
+# own timeouts do not wait for an etcd election, and end at once if the leader's process has exited.
+LOST_TIMEOUT_FACTOR = 0.5
 # An etcd election delays heartbeats as it does reads. After it, the leader has up to this many failure
 # timeouts to find a responsive etcd member.
 GRACE_TIMEOUT_FACTOR = 0.5
+# Heartbeats are normally more frequent than this, so a standby then prepares to take over.
+LIKELY_TIMEOUT_FACTOR = 0.4
 # A standby replaces a leader that has been cut off from the agents for this many failure timeouts.
 CUT_OFF_TIMEOUT_FACTOR = 5
 MAX_CUT_OFF_BACKOFF_FACTOR = 64
@@ -37,9 +42,18 @@ class Election:
         self._yielded_epoch: int | None = None
 
     def observe_leader(
-        self, leader: Leader, request_time: float, response_time: float, *, has_workers: bool
+        self,
+        leader: Leader,
+        request_time: float,
+        response_time: float,
+        *,
+        has_workers: bool,
+        is_lost: bool = False,
     ) -> bool:
-        """Return whether to acquire the next epoch, given a read of leader between the two times."""
+        """Return whether to acquire the next epoch, given a read of leader between the two times.
+
+        is_lost says whether most workers have lost their connection to leader.
+        """
         if leader != self._observed:
             self._observed, self._first_observation_time = leader, response_time
             self._response_time, self._longest_gap_seconds = response_time, 0.0
@@ -47,11 +61,12 @@ class Election:
         is_impaired = not has_workers or leader.epoch == self._yielded_epoch
         if leader.name is None or (leader.name == self._name and not is_impaired):
             return True
-        timeout_seconds = self._failure_timeout_seconds * (IMPAIRED_TIMEOUT_FACTOR if is_impaired else 1)
+        factor = IMPAIRED_TIMEOUT_FACTOR if is_impaired else LOST_TIMEOUT_FACTOR if is_lost else 1
+        timeout_seconds = factor * self._failure_timeout_seconds
         return request_time >= max(self._first_observation_time + timeout_seconds, self._grace_deadline)
 
     def is_takeover_likely(self, now: float) -> bool:
-        return now - self._first_observation_time >= self._failure_timeout_seconds / 2
+        return now - self._first_observation_time >= self._failure_timeout_seconds * LIKELY_TIMEOUT_FACTOR
 
     def record_yield(self, epoch: int) -> None:
         self._yielded_epoch = epoch

@@ -82,8 +82,9 @@ class Orchestrator:
                     request_time = loop.time()
                     leader = await self._leadership.read_leader()
                     names, now = self._pool.connected_names, loop.time()
+                    is_lost = self._components.connections.is_leader_lost(leader.epoch)
                     is_silent = self._election.observe_leader(
-                        leader, request_time, now, has_workers=bool(names)
+                        leader, request_time, now, has_workers=bool(names), is_lost=is_lost
                     )
                     if (
                         is_silent
@@ -107,7 +108,8 @@ class Orchestrator:
             if self._election.is_takeover_likely(asyncio.get_running_loop().time()):
                 with contextlib.suppress(GuildhallError, IsolatedError):
                     _, head = await self._components.metadata.read_head()
-                    await self._components.writer.load_snapshot(head)
+                    snapshot = await self._components.writer.load_snapshot(head)
+                    self._pool.member_table.update_members(snapshot.state.control)
 
     async def _lead_epoch(self, epoch: int, head: Head) -> None:
         had_workers = bool(self._pool.connected_names)
