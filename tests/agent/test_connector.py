@@ -86,3 +86,21 @@ def test_delay_after_an_outage_is_a_fraction_of_it(outage_seconds, max_delay_sec
     process.kill_process()
 
     assert len(connect_times) == 20
+
+
+def test_agent_with_one_worker_dials_the_other_about_once_a_second():
+    scheduler, attempt_times = Scheduler(seed=0), []
+
+    async def serve_worker(endpoint):
+        if endpoint == SECOND:
+            attempt_times.append(scheduler.now)
+            raise UnavailableError("the worker is down")
+        agent.set_route(endpoint, (FIRST, SECOND))
+        await asyncio.Future()
+
+    agent, process = connector.Connector([FIRST], serve_worker), VirtualLoop("agent", scheduler)
+    process.start_main(agent.run)
+    scheduler.advance_time(4)
+    process.kill_process()
+
+    assert 4 <= len(attempt_times) <= 9

@@ -10,7 +10,7 @@ from guildhall.formats.wire.agent_messages import MESSAGE_VERSION, Hello, Route
 from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.transport.agent_handshake import receive_first_route
 from guildhall.transport.tls import PeerIdentity
-from guildhall.worker.admission import MAX_REROUTED_AGENT_COUNT, AgentAdmission
+from guildhall.worker.admission import ROUTE_INTERVAL_SECONDS, AgentAdmission
 from guildhall.worker.core import ROUTE_EXPIRY_SECONDS
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from tests.support.coroutines import run_async
@@ -82,19 +82,22 @@ def test_routes_that_keep_a_worker_are_sent_gradually_and_by_member():
     workers = tuple(Endpoint(name=f"worker-{index}", host="localhost", port=1 + index) for index in range(4))
     sessions, member_ids = SessionRegistry(), ["alder", "birch", "cedar", "maple"]
     admission = AgentAdmission(sessions, workers, "digest", (), ())
-    admission.update_routes(dict.fromkeys(member_ids, ("worker-0", "worker-1")))
-    for index, member_id in itertools.product(range(MAX_REROUTED_AGENT_COUNT - 1), member_ids):
+    for index, member_id in itertools.product(range(2), member_ids):
         peer = PeerIdentity(f"node-{index}", "agent", member_id, "1")
         list(sessions.add_session(AgentSession((member_id, index), peer, Mock())))
+    first_routes = dict.fromkeys(member_ids, ("worker-0", "worker-1"))
+    assert len(admission.update_routes(first_routes)) == 8
 
     def list_members(sends):
-        return sorted(send.link[0] for send in sends)
+        return [send.link[0] for send in sends]
 
     routes = dict.fromkeys(member_ids, ("worker-0", "worker-2")) | {"maple": ("worker-2", "worker-3")}
-    node_count = MAX_REROUTED_AGENT_COUNT - 1
-    assert list_members(admission.update_routes(routes)) == node_count * ["maple"]
-    assert list_members(admission.send_delayed_routes()) == sorted(node_count * ["alder", "birch"])
-    sends = admission.send_delayed_routes()
-    assert list_members(sends) == node_count * ["cedar"]
+    assert list_members(admission.update_routes(routes)) == 2 * ["maple"]
+    assert list_members(admission.send_delayed_routes(0)) == 2 * ["alder"]
+    assert admission.send_delayed_routes(ROUTE_INTERVAL_SECONDS) == []
+    # birch has not been sent a route that it would now have to revert.
+    assert admission.update_routes(routes | {"birch": first_routes["birch"]}) == []
+    sends = admission.send_delayed_routes(2 * ROUTE_INTERVAL_SECONDS)
+    assert list_members(sends) == 2 * ["cedar"]
     assert sends[0].message == Route((workers[0], workers[2]))
-    assert admission.send_delayed_routes() == []
+    assert admission.send_delayed_routes(60) == []

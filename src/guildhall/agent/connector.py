@@ -13,6 +13,8 @@ MIN_RETRY_SECONDS = 0.25
 MAX_RETRY_SECONDS = 4.0
 # Between those, the delay is this fraction of the outage so far, which it therefore prolongs by at most that.
 RETRY_FRACTION = 0.125
+# Multiplies MIN_RETRY_SECONDS while another worker is connected, which serves the member meanwhile.
+CONNECTED_RETRY_FACTOR = 4
 # Visits that a worker started before it left the route have this long to finish.
 DRAIN_SECONDS = 10.0
 # While no connected worker knows the route, another worker is asked this often.
@@ -107,7 +109,8 @@ class Connector:
         now = asyncio.get_running_loop().time()
         if self._failure_time is None:
             self._failure_time = now
-        delay_seconds = max(MIN_RETRY_SECONDS, RETRY_FRACTION * (now - self._failure_time))
+        min_seconds = MIN_RETRY_SECONDS * (CONNECTED_RETRY_FACTOR if self._routes_by_sender else 1)
+        delay_seconds = max(min_seconds, RETRY_FRACTION * (now - self._failure_time))
         # Jitter spreads the handshakes of thousands of agents that lost their connections together.
         await asyncio.sleep(min(delay_seconds, MAX_RETRY_SECONDS) * random.uniform(0.5, 1))
 

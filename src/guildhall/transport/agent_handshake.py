@@ -1,6 +1,10 @@
 """Opens an agent's session with one worker."""
 
+import contextlib
+import functools
+import ssl
 from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 
@@ -33,6 +37,18 @@ AGENT_CHANNEL = Channel(
 )
 
 
+def _read_file(path: Path) -> bytes | None:
+    with contextlib.suppress(OSError):
+        return path.read_bytes()
+    return None
+
+
+@functools.lru_cache(maxsize=1)
+def _load_context(tls: TlsConfig, _file_contents: tuple[bytes | None, ...]) -> ssl.SSLContext:
+    """Parsing the files takes milliseconds, and an agent dials a failed worker several times a second."""
+    return create_tls_context(tls, is_server=False)
+
+
 async def connect_to_worker(
     endpoint: Endpoint,
     tls: TlsConfig,
@@ -44,7 +60,7 @@ async def connect_to_worker(
 
     check_consent runs after the handshake, which can take seconds. An error from it withholds first_message.
     """
-    context = create_tls_context(tls, is_server=False)
+    context = _load_context(tls, tuple(map(_read_file, (tls.ca_file, tls.certificate_file, tls.key_file))))
     connection = await open_connection(
         endpoint, context, "worker", channel, CONNECT_TIMEOUT_SECONDS, uses_proxy=True
     )

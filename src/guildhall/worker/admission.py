@@ -1,5 +1,6 @@
 """Which agents may keep a session on a worker, and the routes that they are sent. No I/O."""
 
+import math
 from collections.abc import Container, Iterable, Iterator
 
 from msgspec.structs import replace
@@ -11,12 +12,12 @@ from guildhall.errors import IntegrityError
 from guildhall.formats.wire.agent_messages import MESSAGE_RELEASE, MESSAGE_VERSION, Hello, Route
 from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.models.code_identity import find_code_mismatch
-from guildhall.worker.actions import Link, Reject, Send
+from guildhall.worker.actions import Reject, Send
 from guildhall.worker.duplicates import DuplicateArbiter
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 
-# Each of these agents may open a connection, whose handshake occupies a worker for a few milliseconds.
-MAX_REROUTED_AGENT_COUNT = 4
+# Per agent. Each may open a connection, whose handshake occupies its new worker for about a tenth of this.
+ROUTE_INTERVAL_SECONDS = 0.05
 
 
 class AgentAdmission:
@@ -38,7 +39,8 @@ class AgentAdmission:
         self.precise_output = precise_output
         self._routes: dict[str, tuple[str, ...]] = {}
         # By member_id, the sessions that have not been sent their current route.
-        self._outdated_sessions: dict[str, dict[Link, AgentSession]] = {}
+        self._outdated_sessions: dict[str, list[AgentSession]] = {}
+        self._next_route_time = -math.inf
 
     def verify_manifest(self, manifest: Manifest) -> None:
         """Raises IntegrityError unless the worker's model is the one that manifest requires."""
@@ -75,6 +77,7 @@ class AgentAdmission:
         incumbent = self._sessions.find_session(session.peer.member_id, node) if node else None
         if incumbent and (actions := self._duplicates.defend_session(incumbent, session, now)):
             return actions
+        session.route = self._routes.get(session.peer.member_id, ())
         route = replace(route, all_workers=tuple(self._endpoints.values()))
         return [*self._sessions.add_session(session), Send(session.link, route)]
 
@@ -97,36 +100,33 @@ class AgentAdmission:
         )
         if self._endpoints == previous_endpoints:
             return []
-        return [
-            Send(session.link, Route(self._list_route(session), all_workers=tuple(self._endpoints.values())))
-            for session in self._sessions.by_link.values()
-        ]
+        all_workers = tuple(self._endpoints.values())
+        return [self._send_route(session, all_workers) for session in self._sessions.by_link.values()]
 
     def update_routes(self, routes: dict[str, tuple[str, ...]]) -> list[Send]:
-        """A route that keeps one of its workers is not urgent, so send_delayed_routes sends it."""
-        previous_routes, self._routes = self._routes, routes
-        sends = []
+        """A route that keeps one of an agent's workers is not urgent, so send_delayed_routes sends it."""
+        self._routes, self._outdated_sessions, sends = routes, {}, []
         for session in self._sessions.by_link.values():
-            member_id = session.peer.member_id
-            route, previous_route = routes.get(member_id, ()), previous_routes.get(member_id, ())
-            if route == previous_route:
+            route = routes.get(session.peer.member_id, ())
+            if route == session.route:
                 continue
-            if set(route).intersection(previous_route):
-                self._outdated_sessions.setdefault(member_id, {})[session.link] = session
+            if set(route).intersection(session.route):
+                self._outdated_sessions.setdefault(session.peer.member_id, []).append(session)
             else:
                 sends.append(self._send_route(session))
         return sends
 
-    def send_delayed_routes(self) -> list[Send]:
+    def send_delayed_routes(self, now: float) -> list[Send]:
         """A member's agents move together, because a worker with only some of them may have to skip it."""
-        sends: list[Send] = []
-        while self._outdated_sessions and len(sends) < MAX_REROUTED_AGENT_COUNT:
-            sessions = self._outdated_sessions.pop(next(iter(self._outdated_sessions)))
-            sends += map(self._send_route, sessions.values())
-        return sends
+        if not self._outdated_sessions or now < self._next_route_time:
+            return []
+        sessions = self._outdated_sessions.pop(next(iter(self._outdated_sessions)))
+        self._next_route_time = now + ROUTE_INTERVAL_SECONDS * len(sessions)
+        return list(map(self._send_route, sessions))
 
-    def _send_route(self, session: AgentSession) -> Send:
-        return Send(session.link, Route(self._list_route(session)))
+    def _send_route(self, session: AgentSession, all_workers: tuple[Endpoint, ...] = ()) -> Send:
+        session.route = self._routes.get(session.peer.member_id, ())
+        return Send(session.link, Route(self._list_route(session), all_workers=all_workers))
 
     def _list_route(self, session: AgentSession) -> tuple[Endpoint, ...]:
         names = self._routes.get(session.peer.member_id, ())

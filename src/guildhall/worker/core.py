@@ -85,7 +85,7 @@ class WorkerCore:
         if self.control and self._has_leaving_members:
             rejections = self._reject_unauthorized_agents(self.control, list_planned_member_ids())
         pings = self._sessions.check_failed_nodes(now)
-        routes = *self._admission.send_delayed_routes(), *self._expire_routes(now)
+        routes = *self._admission.send_delayed_routes(now), *self._expire_routes(now)
         return [*rejections, *pings, *routes, *self._send_status()]
 
     def _expire_routes(self, now: float) -> list[Send]:

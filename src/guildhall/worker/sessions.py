@@ -29,6 +29,8 @@ class AgentSession:
     link: Link
     peer: PeerIdentity
     hello: Hello
+    # The names of the workers in the latest Route that it was sent.
+    route: tuple[str, ...] = ()
     # How long its latest answer to a ping took. Infinite from check_responsiveness until the next answer.
     ping_seconds: float = 0.0
     # The least recent one. It follows a longer route by LEAST_PING_GROWTH per ping.
