@@ -6,7 +6,8 @@ from pathlib import Path
 from typing import Any
 
 MINILM = "sentence-transformers/all-MiniLM-L6-v2"
-MULTILINGUAL_MINILM = "sentence-transformers/paraphrase-multilingual-MiniLM-L12-v2"
+DISTILBERT = "distilbert/distilbert-base-uncased"
+TEXT_TEST_ROW_COUNT = 150
 
 Row = dict[str, Any]
 
@@ -15,34 +16,42 @@ Row = dict[str, Any]
 class Benchmark:
     kind: str
     directory_name: str
+    # A protected node needs 1,024 samples.
+    training_row_count: int
+    member_count: int = 6
+    # The split whose first rows complete a training split that is too small.
+    donor_split: str = "validation"
     model_name: str = MINILM
     sequence_length: int = 128
-    # Of the training and the test split.
-    max_row_counts: tuple[int | None, int | None] = (None, None)
 
     def read_rows(self, data_directory: Path, split: str) -> list[Row]:
-        """Plain text has one row per paragraph, and the end of its test file is the validation split."""
+        rows, training_rows = (self._read_split(data_directory, each) for each in (split, "train"))
+        missing_count = max(0, self.training_row_count - len(training_rows))
+        if split == "train":
+            return (rows + self._read_split(data_directory, self.donor_split))[: self.training_row_count]
+        return rows[missing_count:] if split == self.donor_split else rows
+
+    def _read_split(self, data_directory: Path, split: str) -> list[Row]:
+        """Plain text has one row per paragraph, and its test file also supplies the validation split."""
         directory = data_directory / self.directory_name
-        limit = self.max_row_counts[split != "train"]
         if (path := directory / f"{split}.jsonl").exists():
-            return [json.loads(line) for line in path.read_text().splitlines()[:limit]]
+            return [json.loads(line) for line in path.read_text().splitlines()]
         lines = (directory / ("train.txt" if split == "train" else "test.txt")).read_text().splitlines()
         rows = [{"text": text} for line in lines if (text := line.strip()) and not text.startswith("=")]
-        return rows[:limit] if split == "train" else rows[split == "validation" :: 8][:limit]
+        return rows if split == "train" else rows[split == "validation" :: 8][:TEXT_TEST_ROW_COUNT]
 
 
 BENCHMARKS = {
-    "tagging": Benchmark("token-tagging", "tagging-bc5cdr"),
-    "multi-label": Benchmark("multi-label", "multilabel-goemotions-ekman", max_row_counts=(9000, None)),
-    "pairs": Benchmark("pair-classification", "pairs-sick"),
-    "scores": Benchmark("pair-regression", "scores-stsb"),
-    "embedding": Benchmark("pair-embedding", "translations-en-de", max_row_counts=(6000, None)),
-    "multilingual-embedding": Benchmark(
-        "pair-embedding", "translations-en-de", MULTILINGUAL_MINILM, max_row_counts=(3000, None)
+    "tagging": Benchmark("token-tagging", "tagging-bc5cdr", 6400),
+    "multi-label": Benchmark("multi-label", "multilabel-goemotions-ekman", 9000, member_count=8),
+    "pairs": Benchmark("pair-classification", "pairs-sick", 6400, donor_split="test"),
+    "scores": Benchmark("pair-regression", "scores-stsb", 6400),
+    "embedding": Benchmark("pair-embedding", "translations-en-de", 6400),
+    "causal": Benchmark(
+        "causal-language-model", "text-wikitext2", 900, model_name="EleutherAI/pythia-14m", sequence_length=16
     ),
-    "causal": Benchmark("causal-language-model", "text-wikitext2", "EleutherAI/pythia-14m", 32, (700, 150)),
     "masked": Benchmark(
-        "masked-language-model", "text-wikitext2", "distilbert/distilbert-base-uncased", 32, (300, 150)
+        "masked-language-model", "text-wikitext2", 750, model_name=DISTILBERT, sequence_length=16
     ),
 }
 

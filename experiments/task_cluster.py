@@ -36,11 +36,11 @@ application = typer.Typer(help=__doc__)
 
 @application.command("train")
 def train_on_cluster(
-    data_directory: Path, benchmark_name: str, cpu_limits: list[float], member_count: int = 8, seed: int = 0
+    data_directory: Path, benchmark_name: str, cpu_limits: list[float], seed: int = 0
 ) -> None:
     """The training rows are divided at random."""
     benchmark = BENCHMARKS[benchmark_name]
-    rows = benchmark.read_rows(data_directory, "train")
+    rows, member_count = benchmark.read_rows(data_directory, "train"), benchmark.member_count
     spec = create_spec(benchmark, rows, benchmark.model_name, seed)
     rows = [rows[index] for index in np.random.default_rng(seed).permutation(len(rows))]
     with tempfile.TemporaryDirectory() as temporary_directory:
