@@ -3,6 +3,7 @@
 See journal/task-kinds.md.
 """
 
+import contextlib
 import functools
 import logging
 import math
@@ -18,6 +19,7 @@ from guildhall.backends.compilation.ir import UnsupportedModelError
 from guildhall.backends.compilation.native import Target
 from guildhall.backends.compilation.verification import check_result, create_check_batch, perturb_weights
 from guildhall.backends.compiled import CompiledBackend
+from guildhall.backends.frozen_products import FrozenProductMode, FrozenProducts, create_frozen_products
 from guildhall.backends.interface import BackwardPass, CutTensor, FloatArray, Losses
 from guildhall.backends.passes import backpropagate_gradient
 from guildhall.backends.post_norm.backend import CHECK_ROWS, PERIODIC_CHECK_SAMPLE_COUNT
@@ -27,14 +29,12 @@ from guildhall.data.batch import Batch, Indexes
 from guildhall.data.hashing import derive_seed
 from guildhall.data.kinds import group_rows
 from guildhall.data.kinds.base import Readout, TaskKind
+from guildhall.data.synthetic import create_probe
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
 from guildhall.models.flat import FlatModel
 from guildhall.models.post_norm import PostNormEncoder
 
-# Bounds memory: a language model has a row of vocabulary_size logits for each token. Members recompute past
-# visits, whose dropout masks depend on this.
-TOKENS_PER_CHUNK = 512
 # The float64 softmax over more classes would take a large part of a float32 pass.
 MAX_FLOAT64_CLASS_COUNT = 1024
 
@@ -61,6 +61,8 @@ class TaskHeadBackend(CompiledBackend):
 
     def __init__(self, model: FlatModel, permits_kernels: bool) -> None:
         super().__init__(model, PERIODIC_CHECK_SAMPLE_COUNT)
+        # Other heads are small, so only these models spend much time in eager products.
+        self._permits_products = permits_kernels and model.spec.has_text_task
         self._permits_kernels = permits_kernels and isinstance(model.module.encoder, PostNormEncoder)
         self._cache = FrozenStateCache()
         self._visit_cache = FrozenStateCache(stores_only_repeats=True)
@@ -68,18 +70,19 @@ class TaskHeadBackend(CompiledBackend):
     @property
     def description(self) -> str:
         if self._get_kernels(np.float32) is None:
-            return self._eager.description
+            suffix = f" products {Target().cpu}" if self._get_products(np.float32) else ""
+            return self._eager.description + suffix
         return f"post-norm torch-{torch.__version__} {Target().cpu}"
 
     def prepare_encoder(self) -> None:
-        self._get_kernels(np.float32)
+        self._prepare_passes(np.float32)
 
     def prepare_trunk(self) -> None:
         pass
 
     def prepare_evaluation(self) -> None:
-        self._get_kernels(np.float32)
-        self._get_kernels(np.float64)
+        self._prepare_passes(np.float32)
+        self._prepare_passes(np.float64)
 
     prepare_visit = prepare_encoder_visit = prepare_encoder
 
@@ -117,7 +120,8 @@ class TaskHeadBackend(CompiledBackend):
         vectors = chunk.kind.read_vectors(states, chunk.readout)
         head_seed = None if dropout_seed is None else derive_seed("head", dropout_seed)
         parameters = self._model.split_weights(flat_weights)
-        outputs = self._model.run_head(parameters, vectors, int(sequences.tasks[0]), head_seed)
+        with self._create_product_mode(weights):
+            outputs = self._model.run_head(parameters, vectors, int(sequences.tasks[0]), head_seed)
 
         def add_gradient(total: Tensor, gradient: FloatArray) -> None:
             state_gradient, head_gradient = torch.autograd.grad(
@@ -128,6 +132,14 @@ class TaskHeadBackend(CompiledBackend):
 
         return _ChunkPass(states, outputs, add_gradient)
 
+    def _prepare_passes(self, dtype: type) -> None:
+        self._get_kernels(dtype)
+        if self._get_products(dtype):
+            # The first pass packs the matrices, which processes that are forked later then share.
+            batch = create_probe(self._model.spec, 0, self._model.spec.text_task_index, 1)
+            losses = TaskHeadLosses(self, self._model, batch, np.ones(1))
+            losses.compute_gradient(self._model.initial_weights.astype(dtype))
+
     def _run_states(
         self, weights: FloatArray, sequences: Batch, dropout_seed: int | None, saves: bool
     ) -> tuple[FloatArray, Backpropagation]:
@@ -137,9 +149,17 @@ class TaskHeadBackend(CompiledBackend):
         encoder = self._get_kernels(weights.dtype.type)
         # The kernels do not reproduce PyTorch's dropout masks, which a replay of the visit uses.
         if encoder is None or (is_visit and encoder.has_dropout):
-            return _run_eager_states(self._model, weights, sequences, dropout_seed, saves)
+            with self._create_product_mode(weights):
+                return _run_eager_states(self._model, weights, sequences, dropout_seed, saves)
         frozen_states = (self._visit_cache if is_visit else self._cache).obtain_states(encoder, sequences)
         return encoder.run_token_layers(weights, sequences, frozen_states, saves)
+
+    def _create_product_mode(self, weights: FloatArray) -> contextlib.AbstractContextManager[object]:
+        products = self._get_products(weights.dtype.type)
+        return FrozenProductMode(products) if products else contextlib.nullcontext()
+
+    def _get_products(self, dtype: type) -> FrozenProducts | None:
+        return create_frozen_products(dtype) if self._permits_products and not self.has_failed else None
 
     def _get_kernels(self, dtype: type) -> Encoder | None:
         return _create_kernels(self._model, dtype) if self._permits_kernels and not self.has_failed else None
@@ -223,11 +243,10 @@ def split_batch(model: FlatModel, batch: Batch, visit_seed: int | None) -> Itera
         if visit_seed is not None and kind.visit_group_size:
             parts = np.array_split(rows, math.ceil(len(rows) / kind.visit_group_size))
         else:
+            token_count = kind.max_chunk_token_count
             # Samples of similar length need little padding.
             rows = rows[np.argsort(batch.lengths[rows], kind="stable")]
-            parts = np.split(
-                rows, np.flatnonzero(np.diff(batch.lengths[rows].cumsum() // TOKENS_PER_CHUNK)) + 1
-            )
+            parts = np.split(rows, np.flatnonzero(np.diff(batch.lengths[rows].cumsum() // token_count)) + 1)
         for part in parts:
             yield _Chunk(kind, part, kind.create_readout(batch[part], visit_seed))
 

@@ -74,6 +74,8 @@ class TaskKind(ABC):
     metric_name = ""
     # Whether a prediction needs Document.text_pair.
     reads_text_pair = False
+    # Samples pass through the model in chunks of about this size. Recorded dropout masks depend on it.
+    max_chunk_token_count = 512
     # If a visit's loss compares samples with each other, it does so within groups of at most this many.
     visit_group_size: int | None = None
 

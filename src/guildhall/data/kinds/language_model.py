@@ -120,6 +120,9 @@ class MaskedLanguageModel(LanguageModel):
 
 
 class CausalLanguageModel(LanguageModel):
+    # Each token has a row of vocabulary_size logits. Above 32 MB, glibc maps new pages for every tensor.
+    max_chunk_token_count = 112
+
     def create_readout(self, samples: Batch, visit_seed: int | None) -> Readout:
         is_read = np.arange(samples.tokens.shape[1]) < samples.lengths[:, None] - 1
         rows, targets = is_read.nonzero()[0], np.roll(samples.tokens, -1, axis=1)[is_read]
