@@ -8,6 +8,7 @@ scorers' low priority applies only among the processes of one session.
 
 import contextlib
 import gc
+import math
 import os
 import pkgutil
 import subprocess
@@ -21,9 +22,10 @@ from guildhall.cluster.layout import HostLayout
 from guildhall.cluster.processes import write_pid_file
 from guildhall.config import AgentConfig, load_config
 from guildhall.errors import GuildhallError
-from guildhall.system.limits import describe_error
+from guildhall.system.limits import count_available_cores, describe_error
 
 AGENT_NICENESS = 10
+MIN_AGENTS_PER_SHARE = 8
 
 
 def spawn_service(host: HostLayout, name: str, main_module: str) -> None:
@@ -52,6 +54,21 @@ def fork_agents(host: HostLayout, names: Sequence[str], entry_point: str) -> Non
     preload_agent(load_config(host.get_config_path(names[0]), AgentConfig))
     # A collection in a child would write to every tracked object, and so copy the shared pages.
     gc.freeze()
+    # A fork takes about 10 ms, so each core gets a copy of this process that forks a share of the agents.
+    share_count = min(count_available_cores(), math.ceil(len(names) / MIN_AGENTS_PER_SHARE))
+    copy_pids = []
+    for index in range(1, share_count):
+        if (pid := os.fork()) == 0:
+            _fork_share(host, names[index::share_count], run_agent)
+            os._exit(0)
+        copy_pids.append(pid)
+    _fork_share(host, names[::share_count], run_agent)
+    # A copy that failed has printed its error.
+    if [pid for pid in copy_pids if os.waitpid(pid, 0)[1]]:
+        sys.exit(1)
+
+
+def _fork_share(host: HostLayout, names: Sequence[str], run_agent: Callable[[Path], None]) -> None:
     for name in names:
         pid = os.fork()
         if pid == 0:

@@ -15,7 +15,13 @@ import aiohttp
 
 from guildhall.config import ReplicaEndpoint, Topology
 from guildhall.errors import GuildhallError
-from guildhall.ledger.etcd.gateway import Gateway, MemberStatus, format_address, get_client_url
+from guildhall.ledger.etcd.gateway import (
+    Gateway,
+    MemberStatus,
+    ResponseHeader,
+    format_address,
+    get_client_url,
+)
 from guildhall.ledger.etcd.probes import (
     ANSWER_ROUND_TRIP_COUNT,
     MIN_ANSWER_TIMEOUT_SECONDS,
@@ -133,22 +139,27 @@ class LeaderFailover:
         return dict(zip(replicas, statuses, strict=True))
 
     async def _start_campaign(self, replica: ReplicaEndpoint, status: MemberStatus, term: int) -> None:
-        """The member ignores the message once term has passed, so concurrent clients start one."""
         logger.warning("etcd has no reachable leader in term=%d; %s campaigns", term, replica.name)
-        member_id = status.header.member_id
-        message = encode_fields({1: _TIMEOUT_NOW, 2: member_id, 4: term})  # raftpb.Message
-        url = f"https://{format_address(replica.host, replica.etcd_peer_port)}/raft"
-        headers = {"X-Etcd-Cluster-ID": f"{status.header.cluster_id:x}", "X-Server-Version": status.version}
-        async with (
-            asyncio.timeout(self._prober.request_timeout_seconds),
-            self._prober.session.post(url, data=message, headers=headers, raise_for_status=True),
-        ):
-            pass
+        address = format_address(replica.host, replica.etcd_peer_port)
+        async with asyncio.timeout(self._prober.request_timeout_seconds):
+            await request_campaign(self._prober.session, address, status.header, status.version, term)
 
     async def _wait_for_votes(self, replicas: list[ReplicaEndpoint], timeout_seconds: float) -> None:
         for _ in range(CAMPAIGN_PROBE_COUNT):
             await asyncio.sleep(timeout_seconds / CAMPAIGN_PROBE_COUNT)
             await asyncio.wait([self._prober.start_probe(replica) for replica in replicas])
+
+
+async def request_campaign(
+    session: aiohttp.ClientSession, peer_address: str, member: ResponseHeader, version: str, term: int
+) -> None:
+    """The member ignores the message once term has passed, so concurrent clients start one election."""
+    message = encode_fields({1: _TIMEOUT_NOW, 2: member.member_id, 4: term})  # raftpb.Message
+    headers = {"X-Etcd-Cluster-ID": f"{member.cluster_id:x}", "X-Server-Version": version}
+    async with session.post(
+        f"https://{peer_address}/raft", data=message, headers=headers, raise_for_status=True
+    ):
+        pass
 
 
 async def replace_slow_leader(prober: MemberProber, topology: Topology, leader: ReplicaEndpoint) -> None:

@@ -25,6 +25,7 @@ from guildhall.ledger.etcd.commit_position import (
     read_commit_position,
     write_commit_position,
 )
+from guildhall.ledger.etcd.first_election import start_first_election
 from guildhall.ledger.etcd.gateway import FIRST_KEY, Gateway, create_session, format_address, get_client_url
 from guildhall.ledger.etcd.generations import split_cluster_id
 from guildhall.ledger.etcd.guard import MAX_BACKOFF_FACTOR, Guard, Inspect, Register, RunMember
@@ -170,6 +171,9 @@ class MemberRunner:
             gateway = Gateway(session, url, MAINTENANCE_TIMEOUT_SECONDS)
             tasks.create_task(self._maintain_member(gateway, directory, has_committed))
             tasks.create_task(self._follow_voters(session, url, task.cluster_id, has_committed))
+            if task.seeded_replicas:
+                address = format_address(self._config.listen_host, self._replica.etcd_peer_port)
+                tasks.create_task(start_first_election(session, task, address))
             if task.origin:
                 tasks.create_task(self._record_commit_position(gateway, task.origin, has_committed))
             tasks.create_task(
