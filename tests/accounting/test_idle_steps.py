@@ -13,6 +13,7 @@ from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.weighted_totals import measure_step
 from guildhall.ledger.months import earlier_totals
+from guildhall.ledger.months.month_history import prepare_month_histories
 from guildhall.testing.checks.reference_weights import ReferenceStep, compute_reference_weights
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
@@ -100,6 +101,24 @@ async def test_totals_of_earlier_steps_are_read_once_for_all_processes(monkeypat
     assert [has_scanned for _, has_scanned in results] == [True, False, True]
     assert results[0][0] == results[1][0]
     assert results[2][0].amounts == dict(zip(MEMBER_IDS, (500, 500, 300), strict=True))
+
+
+@run_async
+async def test_first_settlement_after_an_upgrade_scans_no_records(monkeypatch):
+    monkeypatch.setattr(earlier_totals, "MIN_STORED_STEP_COUNT", 1)
+    ledger = await create_ledger(first_weighted_step=3)
+    await commit_steps(ledger, 3, MEMBER_IDS)
+    await prepare_month_histories(ledger.store, ledger.replicas, ledger.metadata.read_view)
+    await commit_steps(ledger, 2, MEMBER_IDS)
+    earlier_totals._get_scan.cache_clear()
+    monkeypatch.setattr(
+        earlier_totals, "_add_records", add_records := Mock(wraps=earlier_totals._add_records)
+    )
+
+    settlement = await ledger.treasury.settle_month(FIRST_MONTH, 900, end_early=True)
+
+    assert sum(settlement.amounts.values()) == 900
+    add_records.assert_not_called()
 
 
 def test_steps_of_the_first_release_are_idle():

@@ -14,6 +14,7 @@ from guildhall.config.cluster import ConfigurationTracker
 from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.etcd.local_reads import LocalReadClient
+from guildhall.ledger.months.month_history import prepare_month_histories
 from guildhall.ledger.request_cost import MeteredExecutor
 from guildhall.system.metrics import start_metrics_server
 from guildhall.system.runtime import configure_process, run_until_signal, unmap_freed_buffers
@@ -43,6 +44,7 @@ async def serve_api(config: ApiConfig, tracker: ConfigurationTracker) -> None:
         tasks.create_task(services.monitor.poll_replicas())
         tasks.create_task(services.monitor.poll_leader())
         tasks.create_task(services.signer.sign_periodically())
+        tasks.create_task(prepare_month_histories(ledger.store, ledger.replicas, ledger.metadata.read_view))
         NODE_EXPIRY.set_function(lambda: get_earliest_node_expiry(ledger.metadata.latest_view))
         app = create_app(services)
         # A full garbage collection of the objects from start-up would delay every pending request.

@@ -78,7 +78,9 @@ async def test_new_cluster_waits_for_every_replica_and_writes_keys_in_order(clus
     await cluster.wait_for_output(0, "start or reconnect ledger-2")
     cluster.start_replicas(2)
     result = await cluster.run_transaction([], [Get("a", "z")])
-    assert {key: value.mod_revision for key, value in result.values.items()} == {"first": 2, COUNTER_KEY: 3}
+    # The members may have adopted their configuration already.
+    values = (value for key, value in result.values.items() if not key.startswith("cluster-configuration/"))
+    assert {value.key: value.mod_revision for value in values} == {"first": 2, COUNTER_KEY: 3}
 
 
 @with_etcd_cluster()

@@ -1,12 +1,15 @@
 """Reads the monthly totals of a settlement: one replica read per month boundary, whatever the step count."""
 
 import asyncio
+import logging
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from guildhall.accounting.month_totals import Boundary, MonthTotals, compute_month_totals
 from guildhall.accounting.months import Month
 from guildhall.accounting.pay_rules import SettlementRule
 from guildhall.accounting.valuation import RULE_VERSION, is_history_complete
+from guildhall.errors import GuildhallError
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace.transactions import TransactionStore
 from guildhall.ledger.months.earlier_totals import load_earlier_totals
@@ -14,6 +17,9 @@ from guildhall.ledger.replication.replica_client import ReplicaClient
 
 # Most settlements count this many months, whose boundaries are read concurrently.
 MONTH_BATCH_SIZE = 3
+RETRY_INTERVAL_SECONDS = 10.0
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -22,6 +28,23 @@ class MonthHistory:
     totals: list[MonthTotals]
     # That of the pay rules which the last step of the first of these months pinned.
     max_rate_percent: int | None
+
+
+async def prepare_month_histories(
+    store: TransactionStore, replicas: ReplicaClient, read_view: Callable[[], Awaitable[LedgerView]]
+) -> None:
+    """Scan the records from before format version 5 that a settlement will need. That can take minutes."""
+    while True:
+        try:
+            view = await read_view()
+            if (await replicas.get_totals(view.head, view.head.model_version)).first_weighted_step:
+                for month in (each for each in view.months if not each.is_settled):
+                    rule = view.control.get_settlement_rule(month.month)
+                    await load_month_history(store, replicas, view, month, rule)
+            return
+        except GuildhallError as error:
+            logger.debug("the scan of earlier records is postponed: %s", error)
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 
 
 async def load_month_history(
