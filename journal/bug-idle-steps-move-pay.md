@@ -19,5 +19,5 @@ downtime grow with the ledger.
 **Tests.** `tests/accounting/test_idle_steps.py`, including random months against the independent formula.
 `tests/e2e/test_upgrade.py` settles and audits a month that counts idle steps of release 0.3.0.
 
-**Cost.** One array comparison per step and a new snapshot field. After an upgrade, each API server reads the earlier records of
-the counted months once per start. That time was not measured on a long ledger.
+**Cost.** One array comparison per step and a new snapshot field. After an upgrade, an API server scans the earlier records of
+the counted months when it starts, and etcd keeps the result. Only a settlement during that scan still waits for it.

@@ -42,6 +42,20 @@ Our first guesses were leases and etcd's guard. There are no leases, and the gua
 
 The first commit follows the last worker by 0.6 to 1.6 s. From the start of the processes, 5 s is missed: these four cores need 6 to 7 s for the imports alone, and a worker with a core of its own needs 4.5 s, half of it for PyTorch.
 
+## Forks and the first election
+
+`restart_time --shows-timeline` showed two more causes.
+
+| Cause | Change | Result |
+| --- | --- | --- |
+| One process forked 2,000 agents in turn, at 11 ms each | Each core forks a share | On 32 cores, all agents run after 7 s. The first commit comes after 12.2 and 13.5 s instead of 22 to 35 s, and after 24 s with an empty code cache. |
+| A new generation waited for etcd's election timeout | The seed campaigns once a majority runs | On four busy cores, etcd serves 0.8 to 1.9 s after its start instead of 2.3 to 2.5 s. On 32 cores it takes 0.4 to 0.6 s. |
+
+At full size, that commit is 2.9 and 3.7 s after the last process has started. With 16 members on four cores, it still takes about 8 s from the start, because 21 CPU seconds of imports and warm-up share those cores.
+With agents that kept running, the full size took 15.7 and 16.0 s, and the services' imports took three times as long. Each attempt of 2,000 agents to connect then built a TLS context, which is now cached.
+
+**Forking the services too** from one process that has imported the libraries took 5.7 and 6.6 s on the four cores. It was not kept. It gains nothing on a host with a core for each process or under systemd, and every process would show the launcher's command line.
+
 ## The cache's safety
 
 The cache was off by default because its files are executed. It is now beside the etcd executable that a replica unpacks, and is ignored unless only its user can write there.

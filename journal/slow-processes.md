@@ -35,11 +35,40 @@ The leader was replaced after 3.0 and 3.8 s, and one of two workers was avoided 
 | The leader, with 8 members | 0.5 | 81%, after a takeover for late heartbeats | 93% |
 | One of two workers, with 8 members | 0.5 | 21% | **44%** |
 
-The last row misses the target of 70%. Once the fault had ended, and before the worker returned, the rate was 67%. The likely cause of the difference is that an avoided worker's scorers, which the fault throttles too, still take jobs from their host's queue.
+The last row missed the target of 70%, because of [the worker's scorers](#scorers).
 
-**What failed.** With one limit for both directions, a recovering worker's median crossed it twice, which doubled its next absence. It now returns only when its 90th percentile is normal.
+**What remains.** A process that runs for more than half of the time is not detected. Nor is one with a delay under 60 ms that was slow from the start, since the rate has then never fallen.
 
-**What remains.** A process that runs for more than half of the time is not detected, nor is a slow scorer or disk. A worker whose link becomes 15 ms longer for good is avoided until `round_trip_seconds` declares that, even if steps take seconds.
+## CPU steal
+
+That rule was wrong on real virtual machines. With 96 workers on 32 hosts with 0 to 50% steal, median delays of 16 to 51 ms caused 26 epochs and 3 takeovers in two minutes, and each worker of a host left and returned in its own epoch.
+
+| Option | Assessment |
+| --- | --- |
+| A higher limit | A quota of 10% with a period of 0.1 s has a median of 40 ms, which is within the range of steal. |
+| The delay as a share of the current step | By calculation, 0.16 for a throttled worker and 0.12 for steal, because the throttled worker lengthens the step. |
+| **A short delay counts only while the step rate has fallen** | Chosen. With a limit of 60% of the usual rate, simulated rates of 58 and 63% went unnoticed, so it is the target's 70%. |
+
+A host's late workers now leave and return together. The hold restarts at every late probe window, and grows with the number of workers. This was tested with generated noise and in the simulator.
+Two simulator cases had expected an eviction although the paced rate held. They now expect one epoch if the rate falls, and none if it holds. Probing 96 workers still costs the leader 7% of a core.
+
+## Scorers
+
+A scorer compares the CPU share that its jobs get with that of its host's other scorers, through a shared table. Below a quarter of their median, it takes no jobs, and tries a short computation every 2 s.
+We rejected stopping the scorers of an avoided worker, which misses a scorer that is slow alone. Subtracting the kernel's run-queue time would detect only stop signals, and so only the benchmark's fault.
+
+| One of two workers, 8 members, period 0.5 s | Steps/s before | From 10 s on |
+| --- | --- | --- |
+| Slow, without the pause | 7.1 | 4.8 (68%) |
+| Slow, with it | 8.6 and 8.9 | 6.4 and 6.8 (74 and 76%) |
+| Killed | 8.9 | 6.0 (67%) |
+
+So the remaining loss is that of half of the workers. The gain is close to the noise of these single runs. On the reference workload, the rate was 6.1 before and 6.0 after a worker became slow, and no healthy scorer paused in 85 s.
+In every run, only one of the slow worker's scorers paused. Background scorers probably do not, because healthy ones also get a small share of busy cores.
+
+## Disks
+
+A majority leaves out a follower's slow disk. That of the etcd leader is not detected, because the probes deliberately avoid the disk. Nothing was built. The next design to try compares the members' fsync times from etcd's `/metrics`, and then transfers the leadership.
 
 ## The Python client
 
@@ -75,3 +104,30 @@ So we compared simultaneous runs of etcd alone, with seven clients, a follower w
 A last run of a whole cluster with all changes had a gap of 6.2 s, and then about one step per period. So the elections no longer repeat, but the first gap of a whole cluster has not measurably improved.
 
 The cost is that etcd's own election, which follows a cut of only the leader's peer port, starts after 1 to 2 s instead of 0.5 to 1 s.
+
+### The trace of a whole cluster
+
+We then logged every request of every process, with 8 members, 100 reads/s and a period of 0.2 s. The slow member has 20 ms per period, and the clients used them up.
+In the 3 s after the kill it received 14 TLS handshakes per second, and its transactions took 2.7 s at the median. It also won the election, because candidates with equal commit indexes were taken in the topology's order.
+
+| Version, one run with two kills each | Longest commit gap, s | Read p99 of the run, ms |
+| --- | --- | --- |
+| Before | 8.1 | 9,566 |
+| Clients measure the members; a slow one gets no hedges, campaigns last and hands over; up to 16 reads overlap | 5.1 | 7,003 |
+| Delays are counted in ticks; a needed replica skips its backlog of writes | 1.7 | 260 |
+
+In the second row, the slow replica's own client was throttled too, took the healthy leader for slow, and moved the leadership to its own member. Ticks do not advance while the client is stopped.
+The backlog had cost about 3 s at each kill: each of eight queued writes first copied the steps that had been dropped before it. The changes within a row were not measured separately.
+
+Two other orders still collapsed, because 16 overlapping reads each kept hedging, apparently until no connection was left. Now only the oldest stalled transaction hedges more than once, and a slow member gets one attempt at a time.
+
+| Slowest read, s | Before that change | After |
+| --- | --- | --- |
+| The leader becomes slow while a follower is dead | 5.7 | 1.7 |
+| The leader pauses while a follower is slow | 4.6 | 1.2 |
+
+Afterward, reads take at most 0.27 s, and the rate is about one step per period, or 4 to 5 steps/s, because each step's `begin` waits for the previous one's.
+
+**The reference workload still misses.** In one run on 32 cores, whose virtual CPUs waited 152 s for their host, the read p99 fell from 3.6 s to 464 ms, but the gap was **10.5 s** and the later rate 1.1 steps/s instead of 5.8.
+Reads prove that etcd worked, so the gap is in the slow replica's step store or in the uploads to it. It was not traced at that size. The replica had been slow for 13 s, and we suspect that it imports the missed records and repairs their models on a tenth of a core, beside the writes.
+Next, try suspending repairs and client reads on a replica while a write waits.
