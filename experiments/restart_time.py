@@ -48,15 +48,15 @@ def measure_restarts(
 
 def _print_timeline(cluster: LocalCluster, start_time: float) -> None:
     """Print the first and the last time of each kind of log message."""
-    times = defaultdict(list)
+    times: defaultdict[tuple[str, str], list[float]] = defaultdict(list)
     for name in cluster.list_names():
         for line in cluster.get_log_path(name).read_text().splitlines():
             if line.startswith("{"):
                 record = json.loads(line)
                 if (seconds := datetime.fromisoformat(record["time"]).timestamp() - start_time) > 0:
                     times[cluster.get_role(name), re.sub(r"\d+", "", record["message"])[:24]].append(seconds)
-    for (role, message), seconds in sorted(times.items(), key=lambda item: min(item[1])):
-        typer.echo(f"{min(seconds):5.1f} {max(seconds):5.1f} {role[:6]} {message}")
+    for (role, message), offsets in sorted(times.items(), key=lambda item: min(item[1])):
+        typer.echo(f"{min(offsets):5.1f} {max(offsets):5.1f} {role[:6]} {message}")
 
 
 def _wait_for_step(cluster: LocalCluster, start_time: float) -> None:
