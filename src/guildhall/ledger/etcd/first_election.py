@@ -24,10 +24,11 @@ async def start_first_election(session: aiohttp.ClientSession, task: RunMember, 
             async with session.get(f"https://{own_address}/members", raise_for_status=True) as reply:
                 if {member["id"] for member in await reply.json() or ()} == member_ids:
                     break
+    quorum_size = get_majority_size([replica.name for replica in task.seeded_replicas])
     waits = [asyncio.create_task(_read_version(session, replica)) for replica in task.seeded_replicas]
     try:
         answers = asyncio.as_completed(waits)
-        versions = [await next(answers) for _ in range(get_majority_size(member_ids))]
+        versions = [await next(answers) for _ in range(quorum_size)]
     finally:
         for wait in waits:
             wait.cancel()
