@@ -17,7 +17,14 @@ from msgspec.structs import replace
 
 from guildhall.accounting.manifest import Task
 from guildhall.data import formats, json_rows, tmx
-from guildhall.data.examples import Document, Example, encode_examples, read_examples, stream_documents
+from guildhall.data.examples import (
+    Document,
+    Example,
+    ExampleParser,
+    encode_examples,
+    read_examples,
+    stream_documents,
+)
 from guildhall.data.index import blocks
 from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.report import describe_usage
@@ -191,6 +198,7 @@ FILES = {
         TRANSLATIONS[:1],
     ),
     "bare.tsv": (format_table(PAIRS, "\t"), TRANSLATIONS),
+    "bare.txt": (format_table(PAIRS, "\t"), TRANSLATIONS),
     "languages.csv": (format_table([("Our memory", ""), ("English", "de_DE"), *PAIRS], ";"), TRANSLATIONS),
     "translation.jsonl": (
         format_json_lines({"translation": {"en": a, "de": b}} for a, b in PAIRS),
@@ -309,6 +317,10 @@ def test_tags_and_labels_have_the_names_in_the_metadata(tmp_path, name):
             "has a value in the column 'score'",
         ),
         ({"text": "secret " * 9, "text_pair": "a " * 7, "label": "no"}, "the pair has 17 tokens"),
+        (
+            {"sentence1": "secret", "sentence2": "a", "gold_label": "no"},
+            "has a value in the column 'gold_label'",
+        ),
         ({"text": "secret", "text_pair": "a " * 17}, "a text has about 17 tokens"),
         ({"translation": {"en": "secret", "de": "a", "fr": "b"}}, "has 3 languages"),
         (
@@ -409,6 +421,84 @@ def test_truncated_file_gives_only_whole_rows(tmp_path, name):
         prefix = [each for each in results if isinstance(each, Document)]
         assert prefix == documents[: len(prefix)]
         assert not isinstance(results[-1], Document) or name.endswith(".jsonl")
+
+
+def test_line_of_prose_may_exceed_the_limit_of_a_row(tmp_path, monkeypatch):
+    monkeypatch.setattr(formats, "MAX_ROW_BYTES", 1)
+    text = " ".join(map(str, range(30_000)))
+    examples = read_examples(write_file(tmp_path / "book.txt", text), SPEC)
+    assert len(examples) > 1
+    assert " ".join(example.text for example in examples) == text
+
+
+def test_error_of_a_validation_file_lists_all_pairs_that_are_too_long(tmp_path):
+    rows = [{"text": "a " * length, "text_pair": "b"} for length in (17, 1, 18, 19)]
+    with pytest.raises(InvalidInputError, match=r"line 1: .* 2 more are too long: line 3, line 4$"):
+        read_examples(write_file(tmp_path / "rows.jsonl", format_json_lines(rows)), SPEC)
+
+
+def test_random_row_gives_an_error_or_an_example_that_uploads_unchanged(tmp_path):
+    generator = random.Random(0)
+    names = [
+        "text",
+        "text",
+        "text_pair",
+        "task",
+        "label",
+        "labels",
+        "score",
+        "spans",
+        "entities",
+        "tokens",
+        "ner_tags",
+        "tags",
+        "translation",
+    ]
+    keys = ["start", "end", "label", "labels", "text", "en", "de", "choices"]
+    scalars = [
+        None,
+        True,
+        0,
+        3,
+        -1,
+        2.5,
+        float("nan"),
+        "",
+        " ",
+        "a",
+        "a b\r\nc",
+        "O",
+        "B-drug",
+        "drug",
+        "yes",
+        "[",
+        "['a']",
+        "{1: 2}",
+        "\ud83d",
+        "\N{PILL} x",
+        [0, 1, "drug"],
+        *(task.name for task in SPEC.tasks),
+    ]
+
+    def create_value(depth):
+        if not depth or generator.random() < 0.6:
+            return generator.choice(scalars)
+        items = [create_value(depth - 1) for _ in range(generator.randrange(4))]
+        return (
+            items if generator.random() < 0.7 else dict(zip(generator.sample(keys, 3), items, strict=False))
+        )
+
+    rows = [
+        {**texts, **{name: create_value(2) for name in generator.sample(names, 2)}}
+        for texts in [{"text": "a b"}, {"text": "a", "text_pair": "b"}] * 4000
+    ]
+    parser, task_indexes = ExampleParser(SPEC), set()
+    for each in stream_documents(write_file(tmp_path / "rows.jsonl", format_json_lines(rows)), SPEC):
+        if isinstance(each, Document):
+            example = parser.readers[each.task_index].create_example(each)
+            assert parser.resolve_example(example) == replace(each, lacks_default_label=False)
+            task_indexes.add(each.task_index)
+    assert len(task_indexes) >= 6
 
 
 def test_index_follows_a_last_sentence_that_continues(tmp_path):

@@ -85,7 +85,10 @@ def _print_plan(plan: "ChangePlan") -> None:
     withheld_ids = [each.member_id for each in control.list_enrolled_members() if each.needs_confirmation]
     default_task_name = control.manifest.model.default_task_name
     print(f"Parameters with trained values: {plan.carried_parameter_count:,} of {len(plan.weights):,}")
-    print(f"Task of labelled rows that name none: {default_task_name or 'none, so nodes leave them out'}")
+    default_task = default_task_name or "none, so nodes leave them out"
+    if control.manifest.model.has_task_heads:
+        default_task = "the one that their columns suit; if several do, the one with is_default or none"
+    print(f"Task of labelled rows that name none: {default_task}")
     print(f"Skills to register again: {', '.join(control.outdated_skills) or 'none'}")
     print(f"Members that must confirm their profile: {', '.join(withheld_ids) or 'none'}")
 

@@ -6,7 +6,7 @@ import json
 import math
 import re
 from decimal import Decimal
-from typing import Any
+from typing import Any, cast
 
 from guildhall.data.rows import JSON_DECODER, Values
 from guildhall.errors import InvalidInputError
@@ -55,12 +55,14 @@ def get_text(values: Values, column_name: str = "text") -> str:
 
 def convert_to_mapping(value: object) -> dict[str, Any] | None:
     """A JSON object is a tuple of pairs, and a struct of Arrow is a dictionary."""
-    return dict(value) if isinstance(value, tuple | dict) else None
+    # An entry of an Arrow map is a tuple too.
+    is_object = isinstance(value, tuple) and all(isinstance(pair, tuple) for pair in value)
+    return dict(cast(Any, value)) if is_object or isinstance(value, dict) else None
 
 
 def parse_lists(values: Values) -> None:
     """Replace each string that spells a list or object, as the cell of a table does, by that value."""
-    has_only_tokens = values.get("tokens") == values["text"]
+    has_only_tokens = "tokens" in values and values["tokens"] == values["text"]
     for name in values.keys() & _LIST_COLUMN_NAMES:
         if isinstance(cell := values[name], str) and cell.lstrip().startswith(("[", "{")):
             values[name] = _parse_literal(cell.strip())

@@ -12,6 +12,8 @@ from guildhall.formats.indexes import FileLayout
 INSPECTED_LINE_COUNT = 1000
 
 _TAG_PATTERN = re.compile(r"[OBI]|[BIESLUM][-_]\S+")
+# Lines of prose can begin with this word.
+_AMBIGUOUS_TAGS = {"I"}
 _TAG_COLUMN_NAMES = frozenset(("tag", "tags", "label", "labels", "ner", "ner_tag", "ner_tags"))
 _BLANK_LINE = rb"(?:\n|\r(?!\n))[ \t]*+(?:\r\n?|\n)"
 _LAST_BLANK_LINE_PATTERN = re.compile(rb"(?s).*" + _BLANK_LINE)
@@ -29,7 +31,8 @@ def find_conll_layout(data: bytes, layout: FileLayout) -> FileLayout | None:
     tag_indexes = [
         index
         for index, cells in enumerate(columns)
-        if 2 * sum(bool(_TAG_PATTERN.fullmatch(cell)) for cell in cells) > len(rows)
+        if 2 * len(tags := list(filter(_TAG_PATTERN.fullmatch, cells))) > len(rows)
+        and {*tags} != _AMBIGUOUS_TAGS
     ]
     if column_count < 2 or not tag_indexes:
         return None

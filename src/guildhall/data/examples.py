@@ -14,7 +14,14 @@ from guildhall.config import DialectSetting
 from guildhall.data.annotations import apply_annotations, find_second_text, require_no_target
 from guildhall.data.batch import NO_TARGET, Batch, Indexes
 from guildhall.data.cells import convert_to_string, get_text, has_content, parse_lists
-from guildhall.data.documents import Document, Example, RejectedRowError, Sample, UnlabelledExampleError
+from guildhall.data.documents import (
+    Document,
+    Example,
+    LongExampleError,
+    RejectedRowError,
+    Sample,
+    UnlabelledExampleError,
+)
 from guildhall.data.formats import Content, parse_rows, read_chunks, read_layout, select_dialect
 from guildhall.data.kinds import complete_set, get_target_width, list_kinds
 from guildhall.data.masking import add_masks
@@ -32,6 +39,7 @@ __all__ = ["Document", "Example"]
 
 # The most examples that read_examples holds in memory. Training data has no limit.
 MAX_EXAMPLE_COUNT = 1 << 20
+MAX_LISTED_ROWS = 100
 
 _KINDS_BY_FORMAT = {"conll": "token-tagging", "tmx": "pair-embedding"}
 _BASIC_NAMES = frozenset(COLUMN_NAMES)
@@ -330,9 +338,15 @@ def stream_examples(path: Path, spec: ModelSpec, dialect: DialectSetting = "auto
     """
     example_count, readers = 0, ExampleParser(spec).readers
     for file in require_data_files([path]):
-        for document in stream_documents(file, spec, dialect):
+        for document in (documents := stream_documents(file, spec, dialect)):
             if isinstance(document, RejectedRowError):
                 continue
+            if isinstance(document, LongExampleError):
+                # Such rows are rarely alone, and the file's author cannot count tokens.
+                others = (str(each) for each in documents if isinstance(each, LongExampleError))
+                locations = [each.removeprefix(f"{file}: ").partition(":")[0] for each in others]
+                extent = f". {len(locations):,} more are too long: {', '.join(locations[:MAX_LISTED_ROWS])}"
+                raise LongExampleError(f"{document}{extent if locations else ''}")
             if not isinstance(document, Document):
                 raise document
             yield readers[document.task_index].create_example(document)

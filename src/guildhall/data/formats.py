@@ -190,6 +190,8 @@ def read_layout(path: Path, dialect: str = "auto", schema: RowSchema = BASIC_SCH
         return replace(layout, format="text")
     if "conll" in schema.formats and (conll_layout := conll.find_conll_layout(data, layout)):
         return conll_layout
+    if "pair-table" in schema.formats and (pair_layout := find_pair_layout(data, layout, "\t", dialect)):
+        return replace(pair_layout, format="delimited")
     return replace(layout, format="prose") if "prose" in schema.formats else layout
 
 
@@ -198,10 +200,11 @@ def _find_table_layout(data: bytes, layout: FileLayout, is_tsv: bool, dialect: s
     # This comes first, because a token such as "text" would make its line a header.
     if is_tsv and "conll" in formats and (conll_layout := conll.find_conll_layout(data, layout)):
         return conll_layout
+    delimiters = "\t,;|" if is_tsv else DELIMITERS
     try:
-        header = find_header(data, "\t,;|" if is_tsv else DELIMITERS, layout.schema)
+        header = find_header(data, delimiters, layout.schema)
     except InvalidInputError:
-        if "pair-table" in formats and (pair_layout := find_pair_layout(data, layout, is_tsv, dialect)):
+        if "pair-table" in formats and (pair_layout := find_pair_layout(data, layout, delimiters, dialect)):
             return pair_layout
         raise
     layout = replace(layout, start=header.end, header_line_count=count_line_breaks(data[: header.end]))
@@ -344,6 +347,9 @@ def _split_stream(stream: BinaryIO, layout: FileLayout, start: int, dialect: str
             end = conll.find_last_sentence_end(data if is_last else data[:end])
         elif layout.format == "prose":
             end = prose.find_last_text_end(data[:end])
+            if not end and len(data) >= max_size:
+                # A line of prose has no length limit, because it is divided into passages anyway.
+                end = data.rfind(b" ") + 1
         if end or is_last:
             content, layout = data[: end or None], chunk_layout
             is_terminated = content.endswith(b"\n") or len(content) < len(data)

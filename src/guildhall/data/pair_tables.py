@@ -9,21 +9,24 @@ import sys
 from msgspec.structs import replace
 
 from guildhall.data.delimited import apply_header
-from guildhall.data.headers import DELIMITERS, MAX_HEADER_LINE_NUMBER, Header
+from guildhall.data.headers import MAX_HEADER_LINE_NUMBER, Header
 from guildhall.data.rows import UNSPACED_LETTERS, decode_line
 from guildhall.formats.indexes import FileLayout
 
 INSPECTED_LINE_COUNT = 1000
 
 _LANGUAGE_TAG_PATTERN = re.compile(r"([a-z]{2,3})(?:[-_][a-z0-9]{2,8})*")
-_PHRASE_PATTERN = re.compile(rf"[^\W\d]\W* \W*[^\W\d]|[{UNSPACED_LETTERS}]|[^\W\d][.!?]\Z")
+_PHRASE_PATTERN = re.compile(rf"[^\W\d]\W{{0,9}} \W{{0,9}}[^\W\d]|[{UNSPACED_LETTERS}]|[^\W\d][.!?]\Z")
 _COLUMN_NAME_PATTERN = re.compile(r"[\w.-]*\w(?: \w+)?")
 
 
-def find_pair_layout(data: bytes, layout: FileLayout, is_tsv: bool, dialect: str) -> FileLayout | None:
-    """Return the layout of a file that begins with data, or None if a column may be something else."""
+def find_pair_layout(data: bytes, layout: FileLayout, delimiters: str, dialect: str) -> FileLayout | None:
+    """Return the layout of a file that begins with data, or None if a column may be something else.
+
+    A header is optional if the first of delimiters is a tab.
+    """
     lines = data.splitlines(keepends=True)[:INSPECTED_LINE_COUNT]
-    for index, delimiter in itertools.product(range(min(len(lines), MAX_HEADER_LINE_NUMBER)), DELIMITERS):
+    for index, delimiter in itertools.product(range(min(len(lines), MAX_HEADER_LINE_NUMBER)), delimiters):
         cells = decode_line(lines[index]).rstrip(f" {delimiter}").split(delimiter)
         languages = tuple(_find_language(cell.strip(' "')) for cell in cells)
         if len(languages) != 2 or not all(languages):
@@ -38,7 +41,7 @@ def find_pair_layout(data: bytes, layout: FileLayout, is_tsv: bool, dialect: str
             layout = replace(layout, start=start, header_line_count=index + 1, languages=languages)
             return _apply_names(layout, delimiter, dialect, lines[index].count(delimiter.encode()) - 1)
     # Without a header, both columns must hold phrases, so that no identifier, address or label trains.
-    rows = _split_lines(lines, "\t") if is_tsv else []
+    rows = _split_lines(lines, "\t") if delimiters[0] == "\t" else []
     if not rows or len(rows[0]) != 2 or all(map(_COLUMN_NAME_PATTERN.fullmatch, rows[0])):
         return None
     return _apply_names(layout, "\t", dialect) if _has_phrases(rows) else None

@@ -80,6 +80,10 @@ def locate_spans(text: str, spans: list[ExportedSpan], has_code_points: bool, is
     Tools that run in a browser count an emoji as two characters in some versions, and CRLF as one in some. A
     conversion of a table's line breaks also changes those in a cell.
     """
+    spans = list(dict.fromkeys(spans))
+    # The work below is proportional to this sum, which an upload could otherwise make quadratic in its size.
+    if sum(max(0, min(span.end, len(text)) - max(span.start, 0)) for span in spans) > 2 * len(text):
+        raise InvalidInputError("has entities that overlap, but a token has only one tag; keep one of them")
     astral_options = [False] if has_code_points or not _ASTRAL_PATTERN.search(text) else [False, True]
     crlf_options = [False, True] if "\r\n" in text and (is_cell or not has_code_points) else [False]
     readings = {

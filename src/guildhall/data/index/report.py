@@ -80,7 +80,10 @@ def _describe_files(catalog: Catalog) -> Iterator[str]:
             extent = f" from {describe_location(state.layout, state.line_count + 1)} on" if state.end else ""
             yield f"{path}: refused{extent}: {state.problem}"
         if count := state.row_counts.unlabelled:
-            yield f"{path}: {count:,} rows have no label, and the model has no task for unlabelled text"
+            cause = "have no label, and the model has no task for unlabelled text"
+            if catalog.spec.has_text_task:
+                cause = "have two texts, but no label or score that a task reads"
+            yield f"{path}: {count:,} rows {cause}"
         if count := state.row_counts.too_long:
             yield (
                 f"{path}: {count:,} pairs exceed sequence_length={catalog.spec.sequence_length}, "

@@ -22,12 +22,24 @@ PAIR_NAMES = (
     *((f"{name}_a", f"{name}_b") for name in ("sentence", "text")),
     ("premise", "hypothesis"),
     ("anchor", "positive"),
+    ("english", "non_english"),
     *((name, "translation") for name in ("source", "original")),
     ("source", "target"),
     ("source_text", "target_text"),
     *(("src", name) for name in ("tgt", "trg", "mt")),
 )
-_TARGET_NAMES = ("label", "labels", "score")
+SCORE_NAMES = ("score", "similarity", "similarity_score", "relatedness_score")
+# With one of these, the texts of a pair may be unrelated.
+_TARGET_NAMES = (
+    *SCORE_NAMES,
+    "label",
+    "labels",
+    "gold_label",
+    "is_duplicate",
+    "entailment_judgment",
+    "z_mean",
+    "hter",
+)
 
 
 class PairReader(ExampleReader):
@@ -76,22 +88,21 @@ class PairLabelReader(PairReader, LabelReader):
 
 
 class PairScoreReader(PairReader):
-    """The score is in "score", or in "label" as in GLUE."""
+    """The score is in the first of SCORE_NAMES that the row has, or in "label" as in GLUE."""
 
     def get_schema(self) -> RowSchema:
-        return RowSchema(("score",), PAIR_NAMES)
+        return RowSchema(SCORE_NAMES, PAIR_NAMES)
 
     def rate_row(self, values: Values) -> Fit:
-        if not has_content(values.get("text_pair")):
-            return Fit.MISMATCH if "text_pair" in values and has_content(values.get("score")) else Fit.NONE
-        if has_content(values.get("score")):
-            return Fit.SPECIFIC
-        if "score" in values or not has_content(label := values.get("label")):
+        name = _find_score_column(values)
+        if "text_pair" not in values or not has_content(value := values.get(name)):
             return Fit.NONE
-        return Fit.SPECIFIC if list_numbers(str(label).strip("[']")) else Fit.MISMATCH
+        is_score = name != "label" or list_numbers(str(value).strip("[']"))
+        return Fit.SPECIFIC if is_score and has_content(values["text_pair"]) else Fit.MISMATCH
 
     def read_row(self, values: Values) -> Document | None:
-        value = values["score"] if "score" in values else get_single_label(values, self.reader_version)
+        name = _find_score_column(values)
+        value = get_single_label(values, self.reader_version) if name == "label" else values[name]
         if not has_content(value):
             return None
         low, high = cast(tuple[float, float], self.task.score_range)
@@ -121,7 +132,7 @@ class TranslationReader(PairReader):
     def get_schema(self) -> RowSchema:
         languages = tuple(tag.lower().replace("-", "_") for tag in self.task.languages or ())
         text_names = (*PAIR_NAMES, *[languages] * bool(languages), ("translation",))
-        return RowSchema(("translation", "score"), text_names, ("pair-table",))
+        return RowSchema(("translation", *_TARGET_NAMES), text_names, ("pair-table",))
 
     def rate_row(self, values: Values) -> Fit:
         if (variants := _list_variants(values)) is not None:
@@ -184,6 +195,10 @@ class TranslationReader(PairReader):
                 remaining.remove(match)
                 texts.append(match[1])
         return texts
+
+
+def _find_score_column(values: Values) -> str:
+    return next((name for name in SCORE_NAMES if name in values), "label")
 
 
 def _list_variants(values: Values) -> list[tuple[str, str]] | None:
