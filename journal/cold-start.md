@@ -53,6 +53,7 @@ The first commit follows the last worker by 0.6 to 1.6 s. From the start of the 
 
 At full size, that commit is 2.9 and 3.7 s after the last process has started. With 16 members on four cores, it still takes about 8 s from the start, because 21 CPU seconds of imports and warm-up share those cores.
 With agents that kept running, the full size took 15.7 and 16.0 s, and the services' imports took three times as long. Each attempt of 2,000 agents to connect then built a TLS context, which is now cached.
+With 250 such agents on four cores, a restart then took 11.2 and 12.5 s instead of 16.9 s. The full size was not run again.
 
 **Forking the services too** from one process that has imported the libraries took 5.7 and 6.6 s on the four cores. It was not kept. It gains nothing on a host with a core for each process or under systemd, and every process would show the launcher's command line.
 

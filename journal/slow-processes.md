@@ -129,5 +129,10 @@ Two other orders still collapsed, because 16 overlapping reads each kept hedging
 Afterward, reads take at most 0.27 s, and the rate is about one step per period, or 4 to 5 steps/s, because each step's `begin` waits for the previous one's.
 
 **The reference workload still misses.** In one run on 32 cores, whose virtual CPUs waited 152 s for their host, the read p99 fell from 3.6 s to 464 ms, but the gap was **10.5 s** and the later rate 1.1 steps/s instead of 5.8.
-Reads prove that etcd worked, so the gap is in the slow replica's step store or in the uploads to it. It was not traced at that size. The replica had been slow for 13 s, and we suspect that it imports the missed records and repairs their models on a tenth of a core, beside the writes.
-Next, try suspending repairs and client reads on a replica while a write waits.
+The earlier run's gap was 5.8 s, with a random replica killed instead of etcd's leader, so a regression is not excluded. The reads show that etcd worked.
+
+We traced the step store with 40 members and a replica at 6% of its speed, which reproduced a gap of 4.7 s. The replica is behind when it becomes needed. The write that was running took 5.1 s, mostly to copy the missed records, and the next two took 1.8 s each.
+Meanwhile it kept repairing the missed models, four at a time.
+
+**The second design** made repairs wait for pending writes, and then for 3 s. The later rate rose from 1.6 to 2.6 steps/s, but the gap stayed at 4.5 s, because the catch-up of records remains. That run's read p99 was 4.6 s instead of 0.7 s, for a reason that we did not find.
+It was not kept: these are single runs, and it delays the return of redundancy. Next, try to keep a slow replica's records current by sending it the dropped writes without their models.
