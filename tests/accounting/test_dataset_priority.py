@@ -1,9 +1,11 @@
 """The first reporter of a dataset stays the first. The copier is the older member."""
 
+import random
+
 import pytest
 
 from guildhall.accounting import events
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control import DatasetIndex, apply_events
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import count_distinct_samples
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
@@ -155,3 +157,20 @@ def test_source_digest_of_another_member_gives_no_priority():
     reports = create_report(ORIGINAL_ID, "third", 500, source="files")
     control = apply_after_copy([*SOURCE_REPORTS, reports], format_version=5)
     assert count_distinct_samples(control.list_enrolled_members()) == [600, 1, 500]
+
+
+class ExhaustiveIndex(DatasetIndex):
+    def _select_members(self, state, member_ids):
+        return list(state.members.values())
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_index_of_datasets_gives_the_result_of_reading_every_node(seed):
+    generator, expected = random.Random(seed), apply_after_copy([])
+    initial, log = expected, []
+    for _ in range(60):
+        digest = generator.choice(["", "sorted:"]) + generator.choice(["set", "a", "b", "c", "d"])
+        report = create_report(generator.choice(MEMBER_IDS), digest, generator.choice([0, 500, 1000, 1000]))
+        log.append(events.Event(expected.sequence + 1, MODEL_CHANGE if generator.random() < 0.1 else report))
+        expected = apply_events(expected, log[-1:], ExhaustiveIndex())
+        assert apply_events(initial, log) == expected

@@ -12,18 +12,27 @@ from guildhall.accounting.months import Month
 from guildhall.accounting.payouts import MAX_REFERENCE_LENGTH
 from guildhall.accounting.records import Head
 from guildhall.accounting.settlement import MAX_REVENUE_CENTS, Payment, Payout
-from guildhall.accounting.weighted_totals import WeightedTotals
+from guildhall.accounting.weighted_totals import StepScale, WeightedTotals
 from guildhall.api.routes import months, restores
 from guildhall.errors import InvalidInputError
-from guildhall.ledger.control.admission import MAX_CHANGE_BYTES, MAX_MEMBER_COUNT, ChangeAdmission
+from guildhall.ledger.control.admission import (
+    MAX_CHANGE_BYTES,
+    MAX_MEMBER_COUNT,
+    MAX_PENDING_EVENTS,
+    RESERVE_EVENTS,
+    ChangeAdmission,
+)
 from guildhall.ledger.control.control_log import MAX_APPEND_SIZE
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES
 from guildhall.ledger.months.adjustment_log import MAX_LOG_BYTES
 from guildhall.ledger.months.payout_table import MAX_PAYMENTS_PER_WRITE
 from guildhall.ledger.signed_checkpoints import encode_tree
+from guildhall.ledger.store.layout import STEPS_PER_SEGMENT
+from guildhall.ledger.store.member_index import MAX_HEADER_BYTES, IndexHeader
 from guildhall.proofs.checkpoints import CheckpointBody, Leaf
 from guildhall.proofs.leaves import LeafTree
+from guildhall.transport.connection import Channel
 from tests.support.cluster import create_test_spec
 from tests.support.memory_ledger import MemoryLedger
 
@@ -93,6 +102,19 @@ def test_adjustments_fit_one_transaction():
 def test_batch_of_changes_fits_one_transaction():
     # Each change can also write a ticket.
     assert_fits_transaction(*[bytes(MAX_CHANGE_BYTES), bytes(4096)] * MAX_APPEND_SIZE)
+
+
+def test_pending_changes_fit_one_message():
+    # A profile edit and a confirmation of each member are exempt from the limits.
+    change_count = MAX_PENDING_EVENTS + RESERVE_EVENTS + 2 * MAX_MEMBER_COUNT
+    assert change_count * (MAX_CHANGE_BYTES + OPERATION_BYTES) <= Channel.max_frame_bytes
+
+
+def test_index_header_holds_all_members():
+    workers = dict.fromkeys(range(STEPS_PER_SEGMENT), (MEMBER_ID,) * 32)
+    scales = [StepScale(LARGEST_NUMBER, LARGEST_NUMBER)] * STEPS_PER_SEGMENT
+    header = IndexHeader(SHA256, [LARGEST_NUMBER] * (MAX_MEMBER_COUNT + 1), workers, scales)
+    assert len(msgspec.msgpack.encode(header)) <= MAX_HEADER_BYTES
 
 
 def test_batch_of_payments_fits_one_transaction():

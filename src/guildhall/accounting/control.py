@@ -1,5 +1,6 @@
 """The state that results from a prefix of the control log. Values are never mutated after construction."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 from msgspec import UNSET, Struct, UnsetType
@@ -46,6 +47,8 @@ MAX_NODE_IDS_PER_MEMBER = 256
 MAX_SKILLS_PER_MEMBER = 32
 # Bounds the delay of a step that evaluates the profile. schedule.py bounds how often that occurs.
 MAX_PROBE_SAMPLES_PER_PROFILE = 8192
+# Filling a DatasetIndex takes about as long as this many lookups that list every member.
+UNINDEXED_LOOKUP_COUNT = 5
 
 
 class Member(Struct, frozen=True, array_like=True):
@@ -186,12 +189,50 @@ class ControlState(Struct, frozen=True, kw_only=True):
         return member
 
 
-def apply_events(state: ControlState | None, log: Iterable[events.Event]) -> ControlState:
+class DatasetIndex:
+    """Finds the members that a node's report can concern, among consecutive states. It may list further ones.
+
+    After a model change all nodes report at once, and reading every node for each report would be quadratic.
+    """
+
+    def __init__(self) -> None:
+        self._member_ids_by_digest: defaultdict[str, list[str]] = defaultdict(list)
+        self._copier_ids: set[str] = set()
+        self._lookup_count = 0
+
+    def add_member(self, member: Member) -> None:
+        """Call this whenever a node's dataset_digest or original has changed."""
+        for node in member.nodes.values():
+            self._member_ids_by_digest[node.set_digest].append(member.member_id)
+            if node.original:
+                self._copier_ids.add(member.member_id)
+
+    def list_holders(self, state: ControlState, set_digest: str) -> list[Member]:
+        return self._select_members(state, self._member_ids_by_digest[set_digest])
+
+    def list_copiers(self, state: ControlState) -> list[Member]:
+        """Return the members with a node that has an original."""
+        return self._select_members(state, self._copier_ids)
+
+    def _select_members(self, state: ControlState, member_ids: Iterable[str]) -> list[Member]:
+        self._lookup_count += 1
+        if self._lookup_count > UNINDEXED_LOOKUP_COUNT:
+            return [state.members[member_id] for member_id in dict.fromkeys(member_ids)]
+        if self._lookup_count == UNINDEXED_LOOKUP_COUNT:
+            for member in state.members.values():
+                self.add_member(member)
+        return list(state.members.values())
+
+
+def apply_events(
+    state: ControlState | None, log: Iterable[events.Event], datasets: DatasetIndex | None = None
+) -> ControlState:
     """Return the state after log, which must continue state; None stands for the empty log.
 
     Raises the GuildhallError that explains why a change is invalid, so writers validate by applying.
+    Consecutive calls may share datasets, if each continues the result of the last successful one.
     """
-    initial = state
+    initial, datasets = state, datasets or DatasetIndex()
     for event in log:
         if state is not None and state is initial:
             # _apply_change mutates these tables. A copy per event would make a long log quadratic.
@@ -201,7 +242,7 @@ def apply_events(state: ControlState | None, log: Iterable[events.Event]) -> Con
             raise IntegrityError(f"event has sequence={event.sequence}; expected {expected_sequence}")
         if state is not None:
             is_resumed = _resumes_training(state, event.change)
-            state = replace(_apply_change(state, event), sequence=event.sequence)
+            state = replace(_apply_change(state, event, datasets), sequence=event.sequence)
             if is_resumed and state.policy.pause_on_convergence:
                 state = replace(state, resume_sequence=event.sequence)
         elif isinstance(first := event.change, events.CooperativeCreated):
@@ -272,7 +313,7 @@ def _resumes_training(state: ControlState, change: events.Change) -> bool:
     return False
 
 
-def _apply_change(state: ControlState, event: events.Event) -> ControlState:
+def _apply_change(state: ControlState, event: events.Event, datasets: DatasetIndex) -> ControlState:
     if event.format_version < 5 and getattr(event.change, "signed_profile", UNSET) is not UNSET:
         raise IntegrityError(f"an event with format_version={event.format_version} has a signed profile")
     match change := event.change:
@@ -289,7 +330,7 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
         case events.NodeEnrolled():
             return _enroll_node(state, change, event.format_version)
         case events.NodeDataChanged():
-            return _change_node_data(state, change, event)
+            return _change_node_data(state, change, event, datasets)
         case events.ProfileEdited():
             return _edit_profile(state, change, event.effective_step)
         case events.MemberKeysChanged():
@@ -391,7 +432,7 @@ def _change_model(state: ControlState, change: events.ModelChanged, event: event
 
 
 def _change_node_data(
-    state: ControlState, change: events.NodeDataChanged, event: events.Event
+    state: ControlState, change: events.NodeDataChanged, event: events.Event, datasets: DatasetIndex
 ) -> ControlState:
     previous = state.get_member(change.member_id).get_node(change.node_id)
     node = replace(previous, sample_count=change.sample_count, dataset_digest=change.dataset_digest)
@@ -401,7 +442,7 @@ def _change_node_data(
         else:
             own_nodes = state.members[change.member_id].nodes.values()
             if previous.sample_count:
-                _record_copies(state, previous)
+                _record_copies(state, previous, datasets)
             node = replace(
                 node,
                 report_sequence=event.sequence,
@@ -409,23 +450,25 @@ def _change_node_data(
                 original=state.members[change.member_id].nodes[node.node_id].original,
             )
             # Nobody has copied a node before its first report, of which a new cooperative has thousands.
-            nodes = _list_nodes(state) if previous.dataset_digest else ()
+            copiers = datasets.list_copiers(state) if previous.dataset_digest else ()
+            nodes = (each for member in copiers for each in member.nodes.values())
             node = assign_priority(previous, node, change.source_digest, own_nodes, nodes)
     if change.source_digest:
         node = replace(node, source_digest=change.source_digest, source_sequence=node.digest_sequence)
-    return _replace_node(state, state.members[change.member_id], node)
+    state = _replace_node(state, state.members[change.member_id], node)
+    datasets.add_member(state.members[change.member_id])
+    return state
 
 
-def _list_nodes(state: ControlState) -> list[Node]:
-    return [node for member in state.members.values() for node in member.nodes.values()]
-
-
-def _record_copies(state: ControlState, node: Node) -> None:
-    if copies := {each.index: each for each in mark_copies(node, _list_nodes(state))}:
-        for member in list(state.members.values()):
-            if any(each.index in copies for each in member.nodes.values()):
-                nodes = {node_id: copies.get(each.index, each) for node_id, each in member.nodes.items()}
-                _replace_member(state, replace(member, nodes=nodes))
+def _record_copies(state: ControlState, node: Node, datasets: DatasetIndex) -> None:
+    holders = datasets.list_holders(state, node.set_digest)
+    nodes = (each for member in holders for each in member.nodes.values())
+    copies = {each.index: each for each in mark_copies(node, nodes)}
+    for member in holders if copies else ():
+        if any(each.index in copies for each in member.nodes.values()):
+            own_nodes = {node_id: copies.get(each.index, each) for node_id, each in member.nodes.items()}
+            _replace_member(state, replace(member, nodes=own_nodes))
+            datasets.add_member(state.members[member.member_id])
 
 
 def _admit_member(state: ControlState, member_id: str, format_version: int) -> ControlState:

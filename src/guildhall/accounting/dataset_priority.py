@@ -102,7 +102,7 @@ def assign_priority(
     """Return node, which is previous with another digest, report_sequence and model_index, with its priority.
 
     source_digest is that of the report. own_nodes are those of its member, revoked ones included, and nodes
-    are those of all members.
+    include every one with an original.
     """
     own_indexes = {each.index for each in own_nodes}
     copies = [

@@ -75,6 +75,15 @@ def probe_latency(cluster):
         thread.join()
 
 
+def restart_replica(cluster, client):
+    """Return once the replica holds a step that was committed after its start."""
+    cluster.kill_process("ledger-2")
+    cluster.start_processes(["ledger-2"])
+    next_version = client.get_status().model_version + 1
+    while (client.get_health().replicas[2].model_version or 0) < next_version:
+        time.sleep(0.1)
+
+
 def list_client_calls(cluster, month):
     auditor, treasurer = map(cluster.create_client, ("auditor", "treasurer"))
     member_id = cluster.admin.member_ids[7]
@@ -97,6 +106,7 @@ def list_client_calls(cluster, month):
         "member's payouts": partial(member.list_payouts, month, include_unrequested=True),
         "payouts": partial(treasurer.list_payouts, month, include_unrequested=True),
         "signed checkpoint": member.sign_checkpoint,
+        "replica restart": partial(restart_replica, cluster, auditor),
     }
 
 

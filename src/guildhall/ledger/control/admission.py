@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from guildhall.accounting import events
-from guildhall.accounting.control import ControlState, apply_events
+from guildhall.accounting.control import ControlState, DatasetIndex, apply_events
 from guildhall.errors import InvalidInputError, RateLimitError
 from guildhall.ledger.control.restrictions import is_finite_restriction
 
@@ -16,6 +16,7 @@ MAX_CHANGE_BYTES = 16384
 # tests/ledger/test_capacity_limits.py checks each limit against the bounds from which it derives.
 MAX_MEMBER_COUNT = 6000
 # An event is pending until a committed step embeds it, so pending events accumulate while training pauses.
+# One message to a worker must hold them all.
 MAX_PENDING_EVENTS = 16384
 MAX_PENDING_PROFILE_EDITS = 2048
 MAX_PENDING_EVENTS_PER_MEMBER = 512
@@ -72,6 +73,7 @@ class ChangeAdmission:
 
     def __init__(self, control: ControlState, pending_events: Sequence[events.Event]) -> None:
         self._control = control
+        self._datasets = DatasetIndex()
         self._pending = _ChangeCounts()
         # The changes after the last pending resumption, or None without one.
         self._reserved: _ChangeCounts | None = None
@@ -95,7 +97,9 @@ class ChangeAdmission:
         """
         for check_precondition in preconditions:
             check_precondition(self._control)
-        control = apply_events(self._control, [events.Event(self._control.sequence + 1, change)])
+        control = apply_events(
+            self._control, [events.Event(self._control.sequence + 1, change)], self._datasets
+        )
         if len(control.members) > max(len(self._control.members), MAX_MEMBER_COUNT):
             raise InvalidInputError(
                 f"the ledger has member_count={len(self._control.members)}, departed ones included; "

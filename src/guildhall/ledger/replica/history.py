@@ -159,7 +159,7 @@ class History:
         if (
             model_version % STEPS_PER_SEGMENT == 0
             and (snapshot := self.store.read_snapshot_totals(segment_index))
-            and snapshot.head.hash == self._find_last_hash(segment_index)
+            and snapshot.head.hash == self.find_last_hash(segment_index)
         ):
             return snapshot.encoded_record
         record_index = model_version - get_segment_versions(segment_index).start
@@ -183,11 +183,22 @@ class History:
 
     def read_sealed_segment(self, segment_index: int) -> list[bytes]:
         """Read and verify the segment's records, bypassing the caches."""
-        records = self.store.read_sealed_segment(segment_index, self._find_last_hash(segment_index))
+        records = self.store.read_sealed_segment(segment_index, self.find_last_hash(segment_index))
         if records is None:
             raise self._report_damage(segment_index, "records")
         self.link_previous_segment(segment_index, records[0])
         return records
+
+    def find_last_hash(self, segment_index: int) -> str:
+        """Return the hash of the sealed segment's last record, as the records after it determine it."""
+        hashes = self.core.segment_hashes
+        candidates = range(segment_index, segment_index + MAX_LINKED_SEGMENTS_PER_READ + 1)
+        if (linked_index := next((index for index in candidates if index in hashes), None)) is None:
+            raise UnavailableError(f"segment_index={segment_index} is not verified against the head yet")
+        for index in range(linked_index, segment_index, -1):
+            self.yield_to_writer()
+            self.read_sealed_segment(index)
+        return hashes[segment_index]
 
     def link_previous_segment(self, segment_index: int, first_record: bytes) -> None:
         """Adopt the previous segment's last hash from first_record, which the caller has verified."""
@@ -220,19 +231,8 @@ class History:
         record = decode_record_header(self.get_record(model_version))
         return is_loss_tolerated(record, self.core.committed_version, self._restored_version)
 
-    def _find_last_hash(self, segment_index: int) -> str:
-        """Return the hash of the sealed segment's last record, as the records after it determine it."""
-        hashes = self.core.segment_hashes
-        candidates = range(segment_index, segment_index + MAX_LINKED_SEGMENTS_PER_READ + 1)
-        if (linked_index := next((index for index in candidates if index in hashes), None)) is None:
-            raise UnavailableError(f"segment_index={segment_index} is not verified against the head yet")
-        for index in range(linked_index, segment_index, -1):
-            self.yield_to_writer()
-            self.read_sealed_segment(index)
-        return hashes[segment_index]
-
     def _verify_snapshot(self, segment_index: int, snapshot: Prefix | None) -> Prefix:
-        if snapshot is None or snapshot.head.hash != self._find_last_hash(segment_index):
+        if snapshot is None or snapshot.head.hash != self.find_last_hash(segment_index):
             raise self._report_damage(segment_index, "snapshot")
         return snapshot
 

@@ -113,8 +113,7 @@ def _read_block(history: History, version: int, member_index: int) -> tuple[Inde
     segment_index = get_segment_index(version)
     if segment_index not in history.member_index.indexed_segments or not history.is_sealed(segment_index):
         return None
-    last_hash = history.get_summary(segment_index).head.hash
-    return history.member_index.read_block(segment_index, last_hash, member_index)
+    return history.member_index.read_block(segment_index, history.find_last_hash(segment_index), member_index)
 
 
 def _iterate_profiles(
