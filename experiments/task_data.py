@@ -1,5 +1,6 @@
 """Public data of several kinds as the samples of one model. journal/task-kinds.md names the sources."""
 
+import itertools
 from pathlib import Path
 
 import numpy as np
@@ -7,7 +8,7 @@ import numpy as np
 from guildhall.accounting.manifest import ModelSpec, Task
 from guildhall.accounting.noise_floor import MINILM_NAME
 from guildhall.data.batch import Batch
-from guildhall.data.examples import encode_examples, read_examples
+from guildhall.data.examples import Document, ExampleParser, encode_examples, stream_documents
 from guildhall.data.tokenizer import pin_revision
 from guildhall.models.options import complete_options
 
@@ -48,7 +49,10 @@ def read_split(directory: Path, spec: ModelSpec, task: Task, split: str, max_row
     path = directory / task.name / f"{split}.jsonl"
     if task.is_for_text:
         path = path.with_name("train.txt" if split == "train" else "test.txt")
-    return encode_examples(spec, read_examples(path, spec)[:max_row_count])
+    # This omits the pairs that exceed sequence_length.
+    documents = (each for each in stream_documents(path, spec) if isinstance(each, Document))
+    reader = ExampleParser(spec).readers[spec.tasks.index(task)]
+    return encode_examples(spec, list(map(reader.create_example, itertools.islice(documents, max_row_count))))
 
 
 def concatenate_batches(batches: list[Batch]) -> Batch:

@@ -6,6 +6,7 @@ that reads the targets of a language model. journal/task-kinds.md has the result
 """
 
 import contextlib
+import itertools
 import json
 import math
 from collections import defaultdict
@@ -37,6 +38,7 @@ TRAINING_QUOTA = 32
 # The decoders choose among this many tokens, which include all that only one member has.
 CANDIDATE_COUNT = 8192
 CONTEXT_COUNT = 8
+PRETRAINED_CONTEXT_COUNT = 3
 REPLACED_FRACTION = 0.25
 # The size at which the optimizer holds an update, per element and sample, relative to the sample's noise.
 SETTLED_RATIO = math.sqrt(1 - noise_floor.NOISE_LEVEL**2) / noise_floor.NOISE_LEVEL
@@ -69,9 +71,10 @@ def compute_atoms(
         for name, layer in model.module.named_modules()
         if isinstance(layer, nn.Linear) and layer.weight.requires_grad and layer.in_features > PURSUIT_RANK
     }
+    context_count = CONTEXT_COUNT if model.spec.factory == "standin" else PRETRAINED_CONTEXT_COUNT
     generator, inputs = np.random.default_rng(0), {}
     sums: dict[str, Tensor] = defaultdict(lambda: torch.zeros(()))
-    indexes = np.concatenate([generator.permutation(len(candidates)) for _ in range(CONTEXT_COUNT)])
+    indexes = np.concatenate([generator.permutation(len(candidates)) for _ in range(context_count)])
     with contextlib.ExitStack() as hooks:
         for layer in layers:
             hooks.enter_context(
@@ -96,7 +99,7 @@ def compute_atoms(
             inputs.clear()
     # The adapters of a layer's query and value have the same input.
     atoms = {
-        tuple(other for other in sums if torch.equal(sums[other], total)): total / CONTEXT_COUNT
+        tuple(other for other in sums if torch.equal(sums[other], total)): total / context_count
         for total in sums.values()
     }
     if model.spec.factory == "standin" and model.spec.has_text_task:
@@ -138,13 +141,14 @@ def measure_recovery(
     task_name: str,
     quotas: list[int],
     model_name: str = "standin",
-    floors: Annotated[str, typer.Option(help="0 is the control without noise.")] = "0,1024",
+    floors: Annotated[str, typer.Option(help="0 is the control without noise.")] = "1024,0",
+    is_newcomer: bool = True,
     sequence_length: int = 32,
     step_count: int = 1024,
     training_step_count: int = 300,
     seed: int = 1,
 ) -> None:
-    """Print a line of JSON for each quota, floor and size of update, with each decoder's best layer."""
+    """Print a line of JSON for each quota and floor, with each decoder's best layer."""
     torch.set_num_threads(1)
     configure_allocator()
     spec, generator = create_spec([task_name], model_name, sequence_length, seed), np.random.default_rng(seed)
@@ -169,9 +173,11 @@ def measure_recovery(
     ]
     weights, deviations = train_model(model, public, training_step_count)
     atoms = compute_atoms(model, weights, public, candidates)
+    size_factor = NEWCOMER_FACTOR if is_newcomer else 1
     for quota in quotas:
         visits = generate_visits(private, quota, generator)
-        updates = [run_visit(model, weights, next(visits), step) / deviations for step in range(step_count)]
+        batches = list(itertools.islice(visits, step_count))
+        updates = [run_visit(model, weights, batch, step) / deviations for step, batch in enumerate(batches)]
         # In units of one sample's noise.
         sizes = np.array([np.sqrt(np.square(update).mean()) for update in updates]).clip(1e-30)
         settled_factor = SETTLED_RATIO * math.sqrt(quota / np.square(sizes).mean())
@@ -181,30 +187,30 @@ def measure_recovery(
                 noise_floor.MAX_SIGNAL_RATIO * math.sqrt(noise_count or 1),
                 noise_floor.MAX_OWN_SIGNAL_RATIO * math.sqrt(quota),
             )
-            for size_factor in (1, NEWCOMER_FACTOR) if floor_count else (1,):
-                gradients = [
-                    deviations
-                    * (
-                        np.float32(min(size_factor * settled_factor, limit / size)) * update
-                        + np.float32(math.sqrt(noise_count))
-                        * generator.standard_normal(len(update), np.float32)
-                    )
-                    for update, size in zip(updates, sizes, strict=True)
-                ]
-                # The control needs only one pass over the rows.
-                used_count = step_count if floor_count else max(WINDOW_STEPS, ROWS_PER_MEMBER // quota)
-                recalls = list_recalls(model, atoms, gradients[:used_count], groups)
-                best_names = (
-                    max((name for name in recalls if name.startswith(decoder)), key=recalls.__getitem__)
-                    for decoder in ("pursuit", "detector")
+            gradients = [
+                deviations
+                * (
+                    np.float32(min(size_factor * settled_factor, limit / size)) * update
+                    + np.float32(math.sqrt(noise_count)) * generator.standard_normal(len(update), np.float32)
                 )
-                settings = {
-                    "quota": quota,
-                    "floor": floor_count,
-                    "size_factor": size_factor,
-                    "token_count": len(groups[0]),
-                }
-                print(json.dumps(settings | {name: recalls[name] for name in best_names}), flush=True)
+                for update, size in zip(updates, sizes, strict=True)
+            ]
+            # The pursuit is slow when it finds much, so the control has only the tokens of one window.
+            used_count = step_count if floor_count else WINDOW_STEPS
+            visited_tokens = [token for batch in batches[:used_count] for token in list_tokens(batch)]
+            own_group = groups[0][np.isin(candidates[groups[0]], visited_tokens)]
+            recalls = list_recalls(model, atoms, gradients[:used_count], [own_group, *groups[1:]])
+            best_names = (
+                max((name for name in recalls if name.startswith(decoder)), key=recalls.__getitem__)
+                for decoder in ("pursuit", "detector")
+            )
+            settings = {
+                "quota": quota,
+                "floor": floor_count,
+                "size_factor": size_factor,
+                "token_count": len(own_group),
+            }
+            print(json.dumps(settings | {name: recalls[name] for name in best_names}), flush=True)
 
 
 if __name__ == "__main__":

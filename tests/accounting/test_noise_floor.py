@@ -35,7 +35,9 @@ MINILM = replace(STANDIN, factory="huggingface", tokenizer="sentence-transformer
         (complete_options(replace(MINILM, options={"lora_rank": 64})), 2048),
         (replace(STANDIN, factory="package.module:create"), 2048),
         (replace(STANDIN, tasks=(Task("text", kind="masked-token"),)), 2048),
-        (replace(STANDIN, tasks=(Task("entities", ("name",), "token-tagging"),)), 1024),
+        (replace(STANDIN, tasks=(Task("entities", ("name",), "token-tagging"),)), 2048),
+        (replace(STANDIN, tasks=(Task("codes", ("a", "b"), "multi-label"),)), 1024),
+        (complete_options(replace(MINILM, tasks=(Task("codes", ("a", "b"), "multi-label"),))), 1024),
         (replace(STANDIN, tasks=(Task("answers", kind="another-kind"),)), 2048),
     ],
 )

@@ -2,7 +2,8 @@ import numpy as np
 import pytest
 
 from guildhall.accounting.entries import Status, create_entries
-from guildhall.accounting.standings import MAX_LABEL_SAMPLES, UNIT, LabelControls
+from guildhall.accounting.standings import MAX_LABEL_SAMPLES, UNIT, LabelControls, advance_standings
+from guildhall.formats.standings import copy_rows
 from guildhall.learning.label_evidence import MIN_CONTROL_PAIR_COUNT, LabelTester
 
 TRUE_LEVEL, RANDOM_LEVEL, RANDOM_SCORE = 1000, 9000, 500
@@ -73,10 +74,12 @@ def test_evidence_waits_for_an_applied_entry():
     assert weights.tolist() == [10 * UNIT, 0, 10 * UNIT, 10 * UNIT]
 
 
-def collect_head_evidence(gaps, random_scores, member_tasks, are_wrong, sample_count=32, cosine=0):
+def collect_head_evidence(
+    gaps, random_scores, member_tasks, are_wrong, sample_count=32, cosine=0, step_count=80
+):
     """Each member has one task. Wrong labels have the product and the score of that task's random control."""
     generator, tester = np.random.default_rng(0), LabelTester()
-    entries = create_entries(80 * len(member_tasks)).reshape(80, -1)
+    entries = create_entries(step_count * len(member_tasks)).reshape(step_count, -1)
     entries["member_index"], entries["status"] = np.arange(len(member_tasks)), Status.APPLIED
     entries["sample_count"], entries["has_noise"] = sample_count, 1
     clipping = np.sqrt(1 + cosine * (sample_count / 8 - 1))
@@ -102,3 +105,14 @@ def test_clipping_of_a_large_visit_follows_the_cosine_of_the_controls():
     entries, _ = collect_head_evidence([4000], [0], [0, 0], [1, 0], sample_count=256, cosine=0.8)
     assert compute_fractions(entries) == pytest.approx([1, 0], abs=0.1)
     assert entries["label_weight"][-1, 0] > UNIT * MAX_LABEL_SAMPLES / 2
+
+
+def test_weak_evidence_of_a_head_accumulates_over_a_longer_horizon():
+    entries, _ = collect_head_evidence(
+        [260], [0], [0, 0], [1, 0], sample_count=128, cosine=0.1, step_count=160
+    )
+    entries["update_norm"], standings = 1, np.zeros(0, np.int64)
+    for step_entries in entries:
+        standings = advance_standings(standings, step_entries)
+    wrong, correct = copy_rows(standings, 2)["agreement_deficits"][:, -1]
+    assert wrong > 0.7 * UNIT > 10 * correct

@@ -37,21 +37,14 @@ EARLY_ADAPTER_MIN_SAMPLE_COUNT = 8192
 _FINGERPRINT_TAIL_FACTOR = 5
 _DEFAULT_LAYER_COUNT = 3
 MINILM_NAME = "sentence-transformers/all-MiniLM-L6-v2"
-_MINILM_OPTIONS = {"adapted_layer_count": _DEFAULT_LAYER_COUNT, "pretrained_dropout": False}
-_MINILM_HEAD_OPTIONS = _MINILM_OPTIONS | {"target_modules": "all-linear", "lora_alpha": 8}
-# See journal/task-kinds.md. Any other kind has the higher floor.
-_MEASURED_KINDS = frozenset(
-    [
-        "classification",
-        "token-tagging",
-        "multi-label",
-        "pair-classification",
-        "pair-regression",
-        "pair-embedding",
-        "masked-language-model",
-        "causal-language-model",
-    ]
-)
+_ADAPTER_OPTIONS = {"adapted_layer_count": _DEFAULT_LAYER_COUNT, "pretrained_dropout": False}
+_POOLED_KINDS = {"classification", "multi-label", "pair-classification", "pair-regression", "pair-embedding"}
+# By model, the kinds whose words the lower floor hid from the decoders. It did not hide those of tagging on
+# the stand-in; see journal/task-kinds.md.
+_MEASURED_KINDS = {
+    "standin": _POOLED_KINDS | {"masked-language-model", "causal-language-model"},
+    MINILM_NAME: _POOLED_KINDS | {"token-tagging"},
+}
 
 
 class NoiseTerms(NamedTuple):
@@ -71,16 +64,22 @@ def get_min_sample_count(spec: ModelSpec) -> int:
     layer_count = spec.options.get("adapted_layer_count")
     if spec.factory == "huggingface" and layer_count not in range(1, _DEFAULT_LAYER_COUNT + 1):
         return EARLY_ADAPTER_MIN_SAMPLE_COUNT
-    is_default_standin = spec.factory == "standin" and not spec.options
-    is_minilm = (spec.factory, spec.tokenizer) == ("huggingface", MINILM_NAME)
-    is_default_minilm = is_minilm and (
-        spec.options == _MINILM_OPTIONS or (spec.has_task_heads and spec.options == _MINILM_HEAD_OPTIONS)
-    )
-    has_measured_loss = not spec.label_smoothing and all(
-        task.kind_name in _MEASURED_KINDS for task in spec.tasks
-    )
-    is_measured = (is_default_standin or is_default_minilm) and has_measured_loss
-    return MIN_SAMPLE_COUNT if is_measured else UNMEASURED_MIN_SAMPLE_COUNT
+    kinds = _MEASURED_KINDS.get(spec.tokenizer if spec.factory == "huggingface" else spec.factory, set())
+    is_measured = all(task.kind_name in kinds for task in spec.tasks) and _has_measured_options(spec)
+    return MIN_SAMPLE_COUNT if is_measured and not spec.label_smoothing else UNMEASURED_MIN_SAMPLE_COUNT
+
+
+def _has_measured_options(spec: ModelSpec) -> bool:
+    if spec.factory != "huggingface":
+        return spec.factory == "standin" and not spec.options
+    options = dict(spec.options)
+    if spec.has_task_heads:
+        # The optimizer's scale cancels the factor that lora_alpha puts on a gradient.
+        options.pop("lora_alpha", None)
+        options.pop("functional_dropout", None)
+        if options.get("target_modules") == "all-linear":
+            del options["target_modules"]
+    return options == _ADAPTER_OPTIONS
 
 
 def count_floor_samples(spec: ModelSpec, sample_count: int) -> int:

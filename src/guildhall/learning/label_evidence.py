@@ -9,7 +9,13 @@ from numpy.typing import NDArray
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries, Status
 from guildhall.accounting.noise_floor import count_floor_samples
-from guildhall.accounting.standings import LABEL_COLUMNS, MAX_LABEL_SAMPLES, UNIT, LabelControls
+from guildhall.accounting.standings import (
+    HORIZON_SAMPLES,
+    LABEL_COLUMNS,
+    MAX_LABEL_SAMPLES,
+    UNIT,
+    LabelControls,
+)
 from guildhall.data.batch import IntArray
 from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
 from guildhall.learning.sampling import Floats
@@ -26,6 +32,9 @@ MAX_ALIGNED_SAMPLE_COUNT = 256
 # fraction of the noise of one sample. A smaller gap would take a large factor, and so drown the other tasks.
 MIN_GAP_ERROR_COUNT = 3
 MIN_GAP_FRACTION = 0.25
+# With task heads, the horizon of samples below this weight grows in inverse proportion, up to this factor.
+STRONG_SAMPLE_WEIGHT = 0.4
+MAX_HORIZON_FACTOR = 12
 # Bounds the fraction of wrong labels that one visit can show, in either direction.
 MAX_FRACTION = 3
 # Labels that the model has never learned have the product of wrong ones, but score higher. They count as
@@ -35,6 +44,7 @@ SCORE_HORIZON_SAMPLES = 128
 
 _MEMBER_DTYPE = np.dtype(
     [(name, "f8") for name in (*LABEL_COLUMNS, "score_excess", "scored_count", "has_random_words")]
+    + [("standing", "f8", 2)]
 )
 
 
@@ -53,6 +63,7 @@ class LabelTester:
     def __init__(self) -> None:
         # For the next steps' label direction. They give each tested task's head the same gap.
         self.head_factors: tuple[float, ...] = ()
+        self._tested_tasks: set[int] = set()
         # By task index. A model without task heads has only index 0.
         self._controls: dict[int, list[LabelControls]] = {}
         # By member index. The label columns are those that write_evidence has not yet written.
@@ -90,6 +101,12 @@ class LabelTester:
             noise_fractions = MAX_LABEL_SAMPLES / sample_counts.clip(MAX_LABEL_SAMPLES)
             noise_variances *= noise_fractions
             self.head_factors = _choose_head_factors(summaries, noise_fractions)
+            if not self._tested_tasks.issuperset(tasks := np.flatnonzero(head_factors).tolist()):
+                # Until now, wrong targets of the new task counted as correct.
+                self._tested_tasks.update(tasks)
+                self._members["standing"][
+                    self._members["standing"][:, 1] < self._members["standing"][:, 0] / 2
+                ] = 0
             summary = _combine_heads(summaries, head_factors)
         if summary is None:
             return
@@ -108,8 +125,11 @@ class LabelTester:
         fractions = ((applied["label_product"] - true_levels) / gaps).clip(-MAX_FRACTION, max_fractions)
         # Text has a product of 0, which would dilute the evidence of random words.
         weights = UNIT * sample_weights * counts * (members["has_random_words"] == 0)
-        members["label_weight"] += weights
-        members["wrong_label_weight"] += weights * fractions
+        evidence = np.stack([weights, weights * fractions], axis=1)
+        if head_factors is not None:
+            evidence += _extend_horizon(members, evidence, counts, sample_weights)
+        members["label_weight"] += evidence[:, 0]
+        members["wrong_label_weight"] += evidence[:, 1]
         members["has_random_words"] = 0
         self._members[applied["member_index"]] = members
 
@@ -137,6 +157,21 @@ class LabelTester:
         if (missing_count := int(indexes.max(initial=0)) + 1 - len(self._members)) > 0:
             self._members = np.concatenate([self._members, np.zeros(missing_count, _MEMBER_DTYPE)])
         return self._members[indexes]
+
+
+def _extend_horizon(
+    members: NDArray[np.void], evidence: Floats, counts: NDArray[np.uint16], sample_weights: Floats
+) -> Floats:
+    """Return the evidence to write again as the standings forget it, because weak samples need more time.
+
+    members["standing"] follows the standings' sums. After a failover, it lacks the earlier evidence.
+    """
+    forgotten = members["standing"] * (counts / (HORIZON_SAMPLES + counts))[:, None]
+    renewed = (
+        forgotten * (1 - (sample_weights / STRONG_SAMPLE_WEIGHT).clip(1 / MAX_HORIZON_FACTOR, 1))[:, None]
+    )
+    members["standing"] += evidence + renewed - forgotten
+    return np.asarray(renewed)
 
 
 def _summarize_controls(
@@ -176,8 +211,9 @@ def _combine_heads(summaries: dict[int, _Summary], head_factors: Sequence[float]
     means, variances, true_levels, gaps, gap_errors = map(
         np.array, zip(*(summaries[i] for i in indexes), strict=True)
     )
-    # Only the products have factors. A member must outscore the random labels of every task.
+    # A member must improve the model, and outscore the random labels of every task.
     best_index = np.median(means[:, 2], axis=1).argmax()
+    means[best_index, 2] = means[best_index, 2].clip(0)
     variances[best_index, :2] = (factors[:, None] ** 2 * variances[:, :2]).max(0)
     true_level = (factors * true_levels).max(0)
     gap = ((factors * (true_levels + gaps)).mean(0) - true_level).clip(1)
