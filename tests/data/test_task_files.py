@@ -121,7 +121,7 @@ FILES = {
         format_table([("tokens", "ner_tags"), *(map(np.array, row) for row in TOKEN_ROWS)]),
         ENTITIES,
     ),
-    "task=entities/doccano.jsonl": (
+    "doccano.jsonl": (
         format_json_lines(
             {"text": each.text, "label": each.spans, "Comments": ["secret"]} for each in ENTITIES
         ),
@@ -137,7 +137,7 @@ FILES = {
         ),
         ENTITIES,
     ),
-    "task=entities/label_studio.json": (
+    "label_studio.json": (
         json.dumps(
             [
                 create_task("secret"),
@@ -156,6 +156,10 @@ FILES = {
     "label_studio.csv": (
         format_table([("id", "text", "label"), (1, ENTITIES[0].text, json.dumps(list_regions(ENTITIES[0])))]),
         ENTITIES[:1],
+    ),
+    "doccano_lists.jsonl": (
+        format_json_lines({"text": each.text, "label": each.labels} for each in CODES),
+        CODES,
     ),
     "lists.jsonl": (
         format_json_lines({"text": each.text, "labels": each.labels[::-1]} for each in CODES)
@@ -407,7 +411,7 @@ def test_second_text_that_may_continue_in_the_next_line_does_not_train(tmp_path)
     assert [example[:15] for example in list_results(path)] == ["whole", "line 3: its tex", "line 4: has few"]
 
 
-@pytest.mark.parametrize("name", ["memory.tmx", "task=entities/label_studio.json", "tokens.jsonl"])
+@pytest.mark.parametrize("name", ["memory.tmx", "label_studio.json", "tokens.jsonl"])
 def test_truncated_file_gives_only_whole_rows(tmp_path, name):
     content, examples = FILES[name]
     documents = [

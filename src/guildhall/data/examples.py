@@ -130,7 +130,7 @@ class ExampleParser:
                 parse_lists(columns)
             if self._reader_version >= 4:
                 apply_annotations(columns, layout.class_names)
-            document = self._read_row(columns)
+            document = self._read_row(columns, layout.list_type)
             if (
                 self._reader_version >= 4
                 and layout.format == "delimited"
@@ -147,12 +147,14 @@ class ExampleParser:
         except InvalidInputError as error:
             return error
 
-    def _read_row(self, values: Values) -> Document:
+    def _read_row(self, values: Values, list_type: str = "") -> Document:
         task_name = convert_to_string(values.get("task"), "task").strip()
         reader = None
         if self._spec.has_task_heads:
             reader = (
-                self.readers[self._tasks.find_index(task_name)] if task_name else self._choose_reader(values)
+                self.readers[self._tasks.find_index(task_name)]
+                if task_name
+                else self._choose_reader(values, list_type)
             )
         elif convert_to_string(get_single_label(values, self._reader_version), "label").strip():
             reader = self.readers[self.find_labelled_task(task_name)]
@@ -160,7 +162,7 @@ class ExampleParser:
             return document
         return self._read_unlabelled_text(values, task_name)
 
-    def _choose_reader(self, values: Values) -> ExampleReader | None:
+    def _choose_reader(self, values: Values, list_type: str) -> ExampleReader | None:
         """Return the reader of a row that names no task."""
         fits = [reader.rate_row(values) for reader in self._labelled_readers]
         if not (best_fit := max(fits, default=Fit.NONE)):
@@ -168,6 +170,8 @@ class ExampleParser:
         readers = [
             reader for reader, fit in zip(self._labelled_readers, fits, strict=True) if fit == best_fit
         ]
+        if list_type and isinstance(values.get("label"), list):
+            readers = [reader for reader in readers if reader.list_type == list_type] or readers
         if len(readers) == 1 or best_fit == Fit.MISMATCH:
             return readers[0]
         if default_reader := next((reader for reader in readers if reader.task.is_default is True), None):

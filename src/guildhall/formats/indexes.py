@@ -66,6 +66,8 @@ class FileLayout(msgspec.Struct, frozen=True, array_like=True):
     languages: tuple[str, ...] = ()
     # Of a TMX file.
     encoding: str = ""
+    # "spans" or "labels" if the start of a JSON file has lists of only that type in the column "label".
+    list_type: str = ""
 
     @property
     def is_addressed_by_row(self) -> bool:

@@ -28,6 +28,9 @@ class Fit(enum.IntEnum):
 class ExampleReader:
     """Serves one task. Its results determine stored indexes, so a change needs a new READER_VERSION."""
 
+    # The reader is preferred for a short list in the column "label" of a file with this FileLayout.list_type.
+    list_type = ""
+
     def __init__(self, spec: ModelSpec, task_index: int, reader_version: int = READER_VERSION) -> None:
         self.spec = spec
         self.task_index = task_index

@@ -33,6 +33,8 @@ class Window(NamedTuple):
 class EntityReader(ExampleReader):
     """The start of an entity of type i has the tag 1 + 2 * i, and its other words have 2 + 2 * i."""
 
+    list_type = "spans"
+
     def get_schema(self) -> RowSchema:
         return RowSchema(
             ("tokens", "ner_tags", "tags", "spans", "entities", "labels"), (("tokens",),), ("conll",)

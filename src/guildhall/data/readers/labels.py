@@ -65,6 +65,8 @@ class LabelReader(ExampleReader):
 class LabelSetReader(ExampleReader):
     """An empty list means that no label applies. A blank cell means that the text is unlabelled."""
 
+    list_type = "labels"
+
     def get_schema(self) -> RowSchema:
         return RowSchema(column_names=("labels",))
 
