@@ -267,3 +267,13 @@ def test_metrics_count_the_examples_that_match_the_predictions(tmp_path, export)
 def test_unsuitable_text_is_refused(export, arguments, message):
     with pytest.raises(InvalidInputError, match=message):
         predict(export, *arguments)
+
+
+def test_model_change_keeps_the_adapters_of_the_existing_model(spec):
+    without_text, classifier = (replace(spec, tasks=tasks, options={}) for tasks in (TASKS[:-1], TASKS[:1]))
+    classifier_options = complete_options(classifier).options
+
+    assert (spec.options["lora_alpha"], complete_options(without_text).options["lora_alpha"]) == (2, 8)
+    assert complete_options(without_text, spec.options).options == spec.options
+    assert complete_options(classifier, spec.options).options == spec.options
+    assert complete_options(without_text, classifier_options).options == classifier_options

@@ -111,7 +111,7 @@ class GuildhallForSequenceClassification(GuildhallPreTrainedModel):
         self._logit_indexes = [index for index, name in enumerate(logit_tasks) if name == task_name]
         task = config.tasks[names.index(task_name)]
         labels, self._score_range = task["labels"], task.get("score_range")
-        self._reads_pairs = task.get("kind", "").startswith("pair-")
+        self._reads_pairs = task.get("reads_pairs", False)
         # A pipeline chooses its activation function by this.
         config.problem_type = PROBLEM_TYPES.get(task.get("kind", ""))
         config.id2label = dict(enumerate(labels))

@@ -39,7 +39,13 @@ def complete_options(
         defaults["adapted_layer_count"] = DEFAULT_ADAPTED_LAYER_COUNT
         # These tasks differ more from pretraining than a label does; see journal/task-heads.md.
         if spec.has_task_heads or (existing_options or {}).get("target_modules") == ALL_LINEAR:
-            defaults |= {"target_modules": ALL_LINEAR, "lora_alpha": 8}
+            # The first steps overshoot, which a frozen language head tolerates least.
+            alpha = (existing_options or {}).get("lora_alpha")
+            default_alpha = 2 if spec.has_text_task else 8
+            defaults |= {
+                "target_modules": ALL_LINEAR,
+                "lora_alpha": alpha if isinstance(alpha, int) else default_alpha,
+            }
     # The default MiniLM has no functional dropout, and any further option would raise its noise floor.
     if (
         get_min_sample_count(msgspec.structs.replace(spec, options=defaults | spec.options))

@@ -12,7 +12,7 @@ import torch
 import transformers
 from torch import nn
 
-from guildhall.accounting.manifest import ModelSpec, Task
+from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.huggingface import parse_definition, read_definition
 from guildhall.data.kinds import list_kinds
 from guildhall.data.kinds.base import TaskKind
@@ -68,7 +68,7 @@ def write_transformers_files(directory: Path, model: FlatModel, weights: Vector)
             layers = _merge_classifiers([cast(nn.Sequential, trunk.heads[index]) for index in pooled_indexes])
         else:
             layers = cast(nn.Sequential, trunk.classifier if spec.has_masked_task else trunk)
-        exported = _create_classifier([spec.tasks[index] for index in pooled_indexes], encoder, layers)
+        exported = _create_classifier([kinds[index] for index in pooled_indexes], encoder, layers)
         if spec.has_task_heads:
             exported.config.separator_token = find_separator(spec)
     exported.save_pretrained(directory)
@@ -117,7 +117,7 @@ def _merge_classifiers(heads: list[nn.Sequential]) -> nn.Sequential:
 
 
 def _create_classifier(
-    tasks: list[Task], encoder: transformers.PreTrainedModel, layers: nn.Sequential
+    kinds: list[TaskKind], encoder: transformers.PreTrainedModel, layers: nn.Sequential
 ) -> GuildhallForSequenceClassification:
     # Registration makes save_pretrained copy the classes' source file.
     GuildhallConfig.register_for_auto_class()
@@ -125,14 +125,19 @@ def _create_classifier(
     config = GuildhallConfig(
         encoder_config=encoder.config.to_dict(),
         trunk_width=cast(nn.Linear, layers[1]).out_features,
-        tasks=[msgspec.to_builtins(task) | {"labels": task.labels or ("score",)} for task in tasks],
-        task_name=tasks[0].name,
+        tasks=list(map(_describe_task, kinds)),
+        task_name=kinds[0].task.name,
     )
     classifier = GuildhallForSequenceClassification(config)
     classifier.encoder, classifier.classifier = encoder, layers
     # A stored default would silently classify for another task than the user means.
     classifier.config.task_name = classifier.config.problem_type = None
     return classifier
+
+
+def _describe_task(kind: TaskKind) -> dict[str, Any]:
+    labels = kind.list_output_names() if kind.task.labels else ["score"]
+    return {**msgspec.to_builtins(kind.task), "labels": labels, "reads_pairs": kind.head_type == "pair"}
 
 
 def _create_tagger(
