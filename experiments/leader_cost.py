@@ -105,7 +105,7 @@ class LeaderDriver:
             self._pipeline = Pipeline(
                 self._snapshot, membership, Pacer(config), lambda *_: None, random.Random(0)
             )
-            sends = membership.initialize_workers(self._pool.connected_names)
+            sends = self._pipeline.announce_epoch()
         self._send_messages(sends)
         self._statuses.clear()
         self._report_statuses()

@@ -155,9 +155,10 @@ class Worker:
         entries["sample_count"] = [each.attempt.sample_count if each.attempt else 0 for each in decisions]
         seconds = tuple(each.visit_seconds for each in decisions)
         round_trips = tuple(each.attempt.round_trip_seconds if each.attempt else 0.0 for each in decisions)
+        delay_seconds = self.sessions.take_pong_delay()
         scores = dict.fromkeys(entries["member_index"][entries["status"] == Status.APPLIED].tolist(), 0)
         update = messages.ShardUpdate(
-            plan.key, entries.tobytes(), b"", seconds, round_trips, 3 + len(indexes)
+            plan.key, entries.tobytes(), b"", seconds, round_trips, 3 + len(indexes), (), delay_seconds
         )
         result = messages.ShardScores(
             plan.key, scores, dict.fromkeys(scores, 0.0), messages.HostResult("", None)
@@ -199,7 +200,7 @@ class Cluster:
                     list(self.workers[worker_name].sessions.add_session(AgentSession(link, peer, hello)))
         for name, worker in self.workers.items():
             pool.add_connection(name, 0)
-            worker.perform_actions(worker.core.start_epoch("leader", messages.StartEpoch(1, self.control)))
+            worker.perform_actions(worker.core.start_epoch("leader", 1, self.control))
             worker.run_tick()
         self._run_tick()
 

@@ -206,19 +206,25 @@ def test_node_that_returned_soon_after_a_silence_timeout_is_awaited_longer():
         assert finish_step(worker) == expected_reason
 
 
-def test_silence_timeout_follows_the_steps_and_the_longest_delay():
-    estimate, indexes = DurationEstimate(), np.arange(16)
+def test_silence_timeout_follows_the_visits_and_the_longest_delay_of_a_pong():
+    worker, estimate, indexes, ones = (
+        create_worker(),
+        DurationEstimate(),
+        np.arange(16),
+        np.ones(16, np.int64),
+    )
     estimate.add_members(16)
 
-    def record_steps(count, delay_seconds=0.0):
-        seconds, ones = 0.01 + delay_seconds * (indexes == 0), np.ones_like(indexes)
+    def record_steps(count, *ping_durations):
+        for seconds in ping_durations:
+            worker.deliver_reply(LINKS[0], Pong(worker.now - seconds))
         for _ in range(count):
-            estimate.record_step(Visits(indexes, 0 * ones, ones, ones, seconds, 0.001 * ones), 0.02)
+            visits = Visits(indexes, 0 * ones, ones, ones, 0.02 * ones, 0.001 * ones)
+            estimate.record_step(visits._replace(pong_delay_seconds=worker.sessions.take_pong_delay()), 0.1)
         return estimate.silence_seconds, estimate.silence_fraction
 
-    assert record_steps(8) == pytest.approx((0.08, 1))
-    assert record_steps(255) == pytest.approx((0.08, 0.5), 0.01)
-    assert record_steps(1, 0.1) == pytest.approx((0.4, 0.5))
+    assert record_steps(128, 0.001, 0.5) == pytest.approx((0.08, 0.5))
+    assert record_steps(1, 0.001, 0.1, 3) == pytest.approx((0.4, 0.5), 0.02)
     assert record_steps(100)[0] > 0.38
 
 

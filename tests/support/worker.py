@@ -10,7 +10,7 @@ from guildhall.accounting.control import apply_events
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
 from guildhall.accounting.schedule import find_reason_without_visit
 from guildhall.formats.wire import agent_messages as messages
-from guildhall.formats.wire.step_messages import MemberState, StartEpoch, StartStep, StepKey
+from guildhall.formats.wire.step_messages import MemberState, StartStep, StepKey
 from guildhall.learning.verdict import PASSED
 from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.transport.tls import PeerIdentity
@@ -75,7 +75,7 @@ class WorkerHarness:
         self.silent_links = set()
         self.unanswered = deque()
         self.actions = []
-        self.perform_actions(self.core.start_epoch("leader", StartEpoch(1, create_control(member_ids))))
+        self.perform_actions(self.core.start_epoch("leader", 1, create_control(member_ids)))
         for member_id in member_ids:
             for node_id in NODE_IDS:
                 self.connect_agent((member_id, node_id), member_id, node_id, f"{member_id}-{node_id}")

@@ -2,16 +2,17 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting import events
+from guildhall.accounting.control import apply_events
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire.agent_messages import Hello
-from guildhall.formats.wire.step_messages import StartEpoch, WorkerStatus
+from guildhall.formats.wire.step_messages import StartEpoch, WorkerStatus, hash_control
 from guildhall.learning.verdict import PASSED
 from guildhall.worker.actions import Reject
 from tests.support.worker import ARCHIVE_LINKS
 
 
 def test_former_leader_is_refused_only_while_its_successor_is_connected(worker):
-    worker.core.start_epoch("successor", StartEpoch(2, worker.core.control))
+    worker.core.start_epoch("successor", 2, worker.core.control)
     assert [worker.core.accepts_epoch(epoch) for epoch in (1, 2, 3)] == [False, True, True]
 
     worker.core.leader_link = None
@@ -19,12 +20,36 @@ def test_former_leader_is_refused_only_while_its_successor_is_connected(worker):
     assert worker.core.accepts_epoch(1)
 
 
+def test_worker_derives_the_leaders_control_state_only_from_a_prefix_of_the_same_log(worker):
+    committed = worker.core.control
+    changes = [events.ProfileEdited("archive", version, ()) for version in (1, 2, 3)]
+    log = tuple(events.Event(*each) for each in enumerate(changes, committed.sequence + 1))
+    control = apply_events(committed, log)
+    message = StartEpoch(2, events=log, control_sha256=hash_control(control))
+    # After a restore, the same sequence can stand for another event.
+    other = apply_events(committed, [replace(log[0], change=events.PauseChanged(True))])
+    paused = replace(control, is_paused=True)
+
+    for own, expected in [
+        (committed, control),
+        (apply_events(committed, log[:2]), control),
+        (control, control),
+        (None, None),
+        (other, None),
+        (paused, None),
+    ]:
+        worker.core.control = own
+        assert worker.core.derive_control(message) == expected
+    worker.core.control = committed
+    assert worker.core.derive_control(replace(message, events=log[1:])) is None
+
+
 def test_epoch_of_another_model_is_refused_without_effect(worker):
     control = worker.core.control
     other_control = replace(control, manifest=replace(control.manifest, model_digest="other"))
 
     with pytest.raises(IntegrityError, match="model_digest"):
-        worker.core.start_epoch("successor", StartEpoch(2, other_control))
+        worker.core.start_epoch("successor", 2, other_control)
 
     assert (worker.core.leader_link, worker.core.epoch, worker.core.control) == ("leader", 1, control)
 

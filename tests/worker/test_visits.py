@@ -4,7 +4,7 @@ from guildhall.accounting import events
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
 from guildhall.formats.wire.agent_messages import BackwardRequest, Hello, LocalReply, Pong, VisitFailed
-from guildhall.formats.wire.step_messages import StartEpoch, WorkerStatus
+from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.worker.attempts import LocalAttempt
 from guildhall.worker.shard import FilterJob, Shard
 from guildhall.worker.visits import RequestForward, TrunkJob
@@ -115,7 +115,7 @@ def test_reply_of_an_aborted_epoch_does_not_join_the_repeated_step(worker):
     worker.silent_links = ARCHIVE_LINKS
     worker.start_step()
     aborted_reply = worker.unanswered.pop()
-    worker.core.start_epoch("successor", StartEpoch(2, worker.core.control))
+    worker.core.start_epoch("successor", 2, worker.core.control)
     worker.shard = Shard(worker.sessions, worker.timer_settings, worker.fallback_limiter)
     worker.assign_members(MEMBER_IDS)
     worker.step -= 1

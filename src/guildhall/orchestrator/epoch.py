@@ -76,7 +76,7 @@ class EpochRunner:
             await asyncio.sleep(RETRY_DELAY_SECONDS)
         pool = self._connections.pool
         pool.start_epoch(self.membership.epoch, self._get_time())
-        self._connections.send_messages(self.membership.initialize_workers(pool.connected_names))
+        self._connections.send_messages(self._pipeline.announce_epoch())
         self._connections.listener = self
         try:
             async with asyncio.TaskGroup() as group:

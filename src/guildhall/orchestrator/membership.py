@@ -89,7 +89,7 @@ class Membership:
         self._route_inputs: tuple[object, ...] = ()
 
     def initialize_workers(self, names: Sequence[str]) -> list[Send]:
-        """Return the first messages of this epoch for the connections to names."""
+        """Return the first messages of this epoch for workers that need the whole control state."""
         sends = [Send(tuple(names), StartEpoch(self.epoch, self.control))]
         return [*sends, Send(tuple(names), UpdateRoutes(self.routes))] if self.routes else sends
 

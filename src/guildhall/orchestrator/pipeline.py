@@ -140,6 +140,12 @@ class Pipeline:
         self._unpinned_events += events
         return self.membership.add_events(events)
 
+    def announce_epoch(self) -> list[Send]:
+        """Call this once, after add_events and before the first step."""
+        epoch, sha256 = self.membership.epoch, messages.hash_control(self.membership.control)
+        message = messages.StartEpoch(epoch, events=tuple(self._unpinned_events), control_sha256=sha256)
+        return [Send(tuple(self._pool.connected_names), message)]
+
     def record_begin(
         self, revision: int, events: tuple[Event, ...], now: float, unix_time: float
     ) -> list[Send]:
@@ -157,6 +163,8 @@ class Pipeline:
                 self._pool.record_status(name, message, self.committed.epoch, now)
                 if is_training:
                     self._abort_steps_without_custodian(name, message)
+            case messages.ControlMissing(epoch) if epoch == self.membership.epoch:
+                return self.membership.initialize_workers([name])
             case messages.EpochFailed() if message.epoch == self.membership.epoch and is_training:
                 if message.is_loss_undefined and self._pending and not self.membership.failed_names:
                     self._record_undefined_loss()

@@ -184,6 +184,7 @@ class PendingStep:
             round_trip_counts=np.where(self.plan.local_flags[member_indexes], 1, 2),
             node_indexes=entries["node_index"][rows].astype(np.int64),
             has_update=(entries["is_protected"][rows] == 0) | (entries["status"][rows] == Status.APPLIED),
+            pong_delay_seconds=max(update.pong_delay_seconds for update in updates),
         )
 
     def _count_processed_samples(self, entries: Entries) -> Integers:

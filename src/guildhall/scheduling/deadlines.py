@@ -7,7 +7,7 @@ some time neither its pong has arrived nor another visit has finished. That time
 | Length | Follows | Applies |
 | --- | --- | --- |
 | Grace period | The step's other visits | If the leader finds less than 1% of the step's visits overdue |
-| Silence timeout | The recent steps, and the longest delay among their visits | Always |
+| Silence timeout | The typical visit, and the longest recent delay of any pong | Always |
 
 A grace period may skip a healthy node, and a silence timeout should never. A request also ends with its own
 timeout, which min_deadline_seconds bounds from below.

@@ -44,12 +44,12 @@ MAX_ROUND_TRIP_SECONDS = 2.0
 MAX_ALLOWANCE_COUNT = 3.0
 # A member with slow nodes is visited so rarely that its overruns take this fraction of the time.
 MAX_OVERRUN_SHARE = 0.15
-# The silence timeout is this multiple of a step, and of the longest delay of a completed visit. Such a delay
+# The silence timeout is this multiple of the typical visit, and of the longest delay of a pong. Such a delay
 # is forgotten over about DELAY_MEMORY_STEP_COUNT steps.
 SILENCE_FACTOR = 4
 DELAY_MEMORY_STEP_COUNT = 4096
 # Few visits show no rare delay. After this many, the timeout is still at least half of min_deadline_seconds.
-PRIOR_VISIT_COUNT = 4096
+PRIOR_VISIT_COUNT = 2048
 # Timeouts alone raise the typical visit at most to this, or to this multiple of the last measured one. A
 # leader that has measured none takes the first value for it.
 MAX_PRESUMED_VISIT_SECONDS = 10.0
@@ -72,6 +72,8 @@ class Visits(NamedTuple):
     node_indexes: Integers | None = None
     # False for a visit that a protected node has vetoed, whose reply is therefore small.
     has_update: NDArray[np.bool_] | bool = True
+    # The longest of all workers.
+    pong_delay_seconds: float = 0.0
 
 
 class NodeRoundTrips:
@@ -130,7 +132,7 @@ class DurationEstimate:
     @property
     def silence_seconds(self) -> float:
         """See StartStep, also for silence_fraction."""
-        return SILENCE_FACTOR * max(self.step_seconds, self._max_delay_seconds)
+        return SILENCE_FACTOR * max(self.typical_visit_seconds, self._max_delay_seconds)
 
     @property
     def silence_fraction(self) -> float:
@@ -177,7 +179,11 @@ class DurationEstimate:
         if not len(indexes):
             return
         is_measured = visits.round_trip_seconds > 0
-        self._record_delays(visits, is_measured & (self._round_trip_history[indexes, 0] > 0))
+        remembered_seconds = (1 - 1 / DELAY_MEMORY_STEP_COUNT) * self._max_delay_seconds
+        # The first visits load and compile the model.
+        is_warm = len(self._step_durations) == RECENT_COUNT
+        self._max_delay_seconds = max(remembered_seconds, visits.pong_delay_seconds * is_warm)
+        self._visit_count += int(is_measured.sum())
         self._has_vetoed[indexes] |= np.logical_not(visits.has_update)
         has_upload = is_measured & visits.has_update
         _append_column(self._upload_history, indexes[has_upload], visits.round_trip_seconds[has_upload])
@@ -216,15 +222,6 @@ class DurationEstimate:
             longest_seconds = float(np.max(round_trips + self.overrun_seconds[indexes]))
             own_seconds = min(step_seconds, (step_seconds - longest_seconds) / (1 - HIDDEN_SHARE))
             self._step_durations.append(max(own_seconds, self.typical_visit_seconds))
-
-    def _record_delays(self, visits: Visits, is_included: NDArray[np.bool_]) -> None:
-        """Any stall of a node, link or worker counts, because it could as well have delayed a pong."""
-        indexes = visits.member_indexes
-        usual_seconds = self.round_trip_seconds[indexes] + self._work_seconds[indexes] * visits.periods
-        longest_seconds = float(np.max(visits.visit_seconds - usual_seconds, initial=0, where=is_included))
-        self._max_delay_seconds *= 1 - 1 / DELAY_MEMORY_STEP_COUNT
-        self._max_delay_seconds = max(self._max_delay_seconds, longest_seconds)
-        self._visit_count += int(is_included.sum())
 
     def _record_typical_visit(
         self, visits: Visits, work_seconds: Floats, is_measured: NDArray[np.bool_]

@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.events import Event, ProfileEdited
-from guildhall.formats.wire.step_messages import SessionKey, StartEpoch, WorkerStatus
+from guildhall.errors import GuildhallError
+from guildhall.formats.wire.step_messages import SessionKey, StartEpoch, WorkerStatus, hash_control
 from guildhall.worker.actions import Link, Reject, Send
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.sessions import SessionRegistry
@@ -47,15 +48,27 @@ class WorkerCore:
         # lower the epoch.
         return self.leader_link is None or epoch >= self.epoch
 
-    def start_epoch(self, link: Link, message: StartEpoch) -> list[Send | Reject]:
+    def derive_control(self, message: StartEpoch) -> ControlState | None:
+        """Return the control state of message, or None if the leader must send it."""
+        if message.control or not self.control:
+            return message.control
+        try:
+            control = apply_events(
+                self.control, (each for each in message.events if each.sequence > self.control.sequence)
+            )
+        except GuildhallError:
+            return None
+        return control if hash_control(control) == message.control_sha256 else None
+
+    def start_epoch(self, link: Link, epoch: int, control: ControlState) -> list[Send | Reject]:
         """Raises IntegrityError, with no effect, unless the worker has the ledger's model."""
-        self._admission.verify_manifest(message.control.manifest)
+        self._admission.verify_manifest(control.manifest)
         self.leader_link = link
-        self.epoch = message.epoch
-        self.control = message.control
+        self.epoch = epoch
+        self.control = control
         self._earlier_trained_epoch = self.trained_epoch
         self._sent_status = None
-        return [*self._reject_unauthorized_agents(message.control, set()), *self._send_status()]
+        return [*self._reject_unauthorized_agents(control, set()), *self._send_status()]
 
     def finish_loading(self) -> None:
         self._is_loading = False

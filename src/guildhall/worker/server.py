@@ -245,14 +245,21 @@ class WorkerServer:
             connection.close("superseded by another connection")
             return
         previous_link = self._core.leader_link
-        actions = self._core.start_epoch(connection, message)
+        if not (control := self._core.derive_control(message)):
+            if connection is previous_link:
+                # The leader would plan steps with this worker's earlier status.
+                connection.close("the leader's control state differs from this worker's")
+            else:
+                connection.send_message(step_messages.ControlMissing(message.epoch))
+            return
+        actions = self._core.start_epoch(connection, message.epoch, control)
         self._stop_training()
         if previous_link not in (None, connection):
             cast(Connection, previous_link).close("superseded by another connection")
         self._perform_actions(actions)
         # A removal can make this worker the next coordinator. Assets that are loaded already cost nothing.
         if self._loading is None or self._loading.done():
-            self._loading = asyncio.create_task(self._load_assets(message.control))
+            self._loading = asyncio.create_task(self._load_assets(control))
 
     async def _load_assets(self, control: ControlState) -> None:
         endpoint = self._config.endpoint

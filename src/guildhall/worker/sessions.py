@@ -109,6 +109,7 @@ class SessionRegistry:
         self._failed_sessions: dict[Link, AgentSession] = {}
         self.member_count = 1
         self.pong_delays = PongDelays()
+        self._pong_delay_seconds = 0.0
         # By member_id, node_id and serial. Only certificates of the agent authority get this far.
         self._refused_certificates: set[tuple[str, str, str]] = set()
         # Set when build_status may give a new result.
@@ -178,6 +179,9 @@ class SessionRegistry:
             self.pong_delays.record_delay(max(0.0, seconds - queue_seconds - session.least_ping_seconds))
         session.distance_seconds = min(session.distance_seconds, seconds)
         if session.missed_timeout_seconds is None:
+            # A slower pong is from a node that had stopped, and a sibling or a timeout has replaced it.
+            if seconds < PING_INTERVAL_SECONDS:
+                self._pong_delay_seconds = max(self._pong_delay_seconds, seconds - session.least_ping_seconds)
             if send_time == session.idle_ping_time and seconds - queue_seconds > MAX_ROUND_TRIP_SECONDS:
                 self.suspend_session(session, PING_INTERVAL_SECONDS, session.visited_step, now)
             return
@@ -190,6 +194,11 @@ class SessionRegistry:
         elif send_time <= session.failure_time + PING_INTERVAL_SECONDS / 2:
             # The node may only have been paused.
             session.next_ping_time = min(session.next_ping_time, now)
+
+    def take_pong_delay(self) -> float:
+        """See ShardUpdate.pong_delay_seconds."""
+        seconds, self._pong_delay_seconds = self._pong_delay_seconds, 0.0
+        return seconds
 
     def check_failed_nodes(self, now: float) -> list[Send]:
         """Update is_ready, and return the pings that are due."""

@@ -273,6 +273,7 @@ class EpochTrainer:
             ),
             cpu_seconds=self._reported_cpu_seconds - previous_cpu_seconds,
             supplementary_noise=updates.supplements,
+            pong_delay_seconds=self._components.sessions.take_pong_delay(),
         )
         self._send_to_leader(message)
 

@@ -5,12 +5,12 @@ StartEpoch, StartTraining and AssignMembers, and then for each step StartStep, S
 StoreSteps and StoreResult. The failure of any worker in StartTraining ends the epoch.
 """
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import Event, NodeDataChanged
 from guildhall.accounting.held_out_loss import HeldOutLoss
-from guildhall.accounting.records import Head, ScoringSubset, StepRecord, SupplementaryNoise
+from guildhall.accounting.records import Head, ScoringSubset, StepRecord, SupplementaryNoise, compute_sha256
 from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.accounting.standings import LabelControls
 from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
@@ -65,7 +65,11 @@ class StartEpoch(Message, frozen=True):
     """Aborts all earlier steps. Accepted when epoch is at least the highest that the worker has seen."""
 
     epoch: int
-    control: ControlState
+    # It can have megabytes, so it is sent only on a new connection, and after ControlMissing.
+    control: ControlState | None = None
+    # Otherwise these are the events after the committed steps, and the hash_control of their result.
+    events: tuple[Event, ...] = ()
+    control_sha256: str = ""
 
 
 class UpdateConfiguration(Message, frozen=True):
@@ -230,6 +234,8 @@ class ShardUpdate(Message, frozen=True):
     cpu_seconds: float
     # See StepRecord. Only the epoch's first worker sets it.
     supplementary_noise: tuple[SupplementaryNoise, ...] = ()
+    # Since its previous ShardUpdate, the most by which a usable node's ping exceeded its shortest ones.
+    pong_delay_seconds: float = 0.0
 
 
 class HostResult(Struct, frozen=True):
@@ -266,6 +272,12 @@ class EpochFailed(Message, frozen=True):
     is_loss_undefined: bool = False
 
 
+class ControlMissing(Message, frozen=True):
+    """The worker has ignored a StartEpoch, because it cannot derive its control state."""
+
+    epoch: int
+
+
 class LeaderLost(Message, frozen=True):
     """Sent to the other orchestrators when the connection of the leader of epoch has closed."""
 
@@ -286,6 +298,11 @@ class StoreResult(Message, frozen=True):
     error_message: str = ""
 
 
+def hash_control(control: ControlState) -> str:
+    """A sequence does not identify a state, because a restore reuses sequences."""
+    return compute_sha256(msgpack.encode(control))
+
+
 TrainingMessage = AssignMembers | StartStep | CloseStep
 OrchestratorMessage = (
     UpdateConfiguration
@@ -297,5 +314,12 @@ OrchestratorMessage = (
     | StoreSteps
 )
 WorkerMessage = (
-    WorkerStatus | ShardProgress | ShardUpdate | ShardScores | EpochFailed | LeaderLost | StoreResult
+    WorkerStatus
+    | ShardProgress
+    | ShardUpdate
+    | ShardScores
+    | EpochFailed
+    | ControlMissing
+    | LeaderLost
+    | StoreResult
 )
