@@ -13,6 +13,7 @@ from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective, CountedSum
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.replica import payloads
+from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.training.leadership import Leadership
 from guildhall.orchestrator import storage
 from guildhall.orchestrator.pipeline import Pipeline
@@ -64,6 +65,11 @@ class UnfencedStore:
         return await self._store.run_transaction(
             [each for each in conditions if not each.key.startswith(self._key_prefix)], *branches
         )
+
+
+def store_settlements_nowhere(monkeypatch):
+    put_settlement = ReplicaClient.put_settlement
+    monkeypatch.setattr(ReplicaClient, "put_settlement", lambda self, data: put_settlement(self, data + b" "))
 
 
 def remove_incarnation_fence(monkeypatch):
@@ -284,6 +290,7 @@ WRONG_RESULT = "the (score|status|gain|half difference|model|validation loss|opt
 NO_PROGRESS = "skips no member"
 # The seeds of `guildhall simulate`, with their random shapes and faults, must find these.
 CAMPAIGN_DEFECTS = [
+    (store_settlements_nowhere, "the settlement of .* was committed while only"),
     (remove_commit_fence, "the epoch that committed|was committed while only"),
     (pin_stale_profiles, "its begin transaction requires|does not pin the acknowledged"),
     (reset_optimizer_on_failover, WRONG_RESULT),

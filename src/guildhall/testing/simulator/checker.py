@@ -1,6 +1,6 @@
 """Checks safety at the instant of each etcd write, each request to a node and each client response."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from fractions import Fraction
 
 import numpy as np
@@ -61,6 +61,7 @@ class SafetyChecker:
         # By replica, the etcd revision at which its disk was last damaged.
         self._damage_revisions: dict[str, int] = {}
         self._settlements: dict[str, Settlement] = {}
+        self._settlement_digests: dict[str, keys.SettlementDigest] = {}
         self._control = apply_events(None, decode_record(genesis.record).events)
         self._pay_auditor = PayAuditor(self._control)
         self.occurrences = self._reference.occurrences
@@ -112,6 +113,7 @@ class SafetyChecker:
         head = keys.decode_head(values[keys.HEAD].value)
         if head.hash != self.hashes[-1]:
             self._check_commit(head)
+        self._check_settlement_digests()
         if configuration := decode_configuration(self._store.execute_transaction([], [CONFIGURATION_READ])):
             previous, self._configuration = self._configuration, configuration
             if configuration.voters != previous.voters:
@@ -208,25 +210,42 @@ class SafetyChecker:
         """A replica whose disk was ever damaged counts as a holder, since it may still be copying."""
         self.occurrences[Occurrence.VOTER_CHANGE] += 1
         voters = self._configuration.voters
-        for version, record_hash in enumerate(self.hashes):
+
+        def check_holders(subject: str, read_file: Callable[..., object], *arguments: object) -> None:
             holders = [
                 name
                 for name in voters
-                if name in self._damage_revisions or self._disks[name].read_payload(version, record_hash)
+                if name in self._damage_revisions or read_file(self._disks[name], *arguments)
             ]
             if 2 * len(holders) <= len(voters):
-                raise ViolationError(
-                    f"of the new voters {voters}, only {holders} hold model_version={version}"
-                )
+                raise ViolationError(f"of the new voters {voters}, only {holders} hold {subject}")
+
+        for version, record_hash in enumerate(self.hashes):
+            check_holders(f"model_version={version}", Disk.read_payload, version, record_hash)
+        for month, digest in self._settlement_digests.items():
+            check_holders(f"the settlement of {month}", Disk.has_asset, digest.sha256)
+
+    def _check_settlement_digests(self) -> None:
+        stored = self._store.execute_transaction(
+            [], [keys.create_prefix_read(keys.SETTLEMENT_DIGESTS)]
+        ).values
+        digests = keys.decode_settlement_digests({key: each.value for key, each in stored.items()})
+        for month, digest in digests.items():
+            if month not in self._settlement_digests:
+                holders = [name for name, disk in self._disks.items() if disk.has_asset(digest.sha256)]
+                self._check_majority(f"the settlement of {month}", holders)
+            check_equal(f"the digest of {month}", digest, self._settlement_digests.setdefault(month, digest))
 
     def _read_from_majority(self, version: int, record_hash: str) -> StepPayload:
         payloads = {name: disk.read_payload(version, record_hash) for name, disk in self._disks.items()}
-        holders = [name for name, payload in payloads.items() if payload or self._has_unreported_damage(name)]
-        payload = next(filter(None, payloads.values()), None)
+        self._check_majority(f"model_version={version}", [name for name in payloads if payloads[name]])
+        return next(filter(None, payloads.values()))
+
+    def _check_majority(self, subject: str, intact_names: list[str]) -> None:
+        holders = [name for name in self._disks if name in intact_names or self._has_unreported_damage(name)]
         voter_sets = filter(None, (self._configuration.voters, self._configuration.joint_voters))
-        if payload is None or any(2 * len({*holders} & {*voters}) <= len(voters) for voters in voter_sets):
-            raise ViolationError(f"model_version={version} was committed while only {holders} had stored it")
-        return payload
+        if not intact_names or any(2 * len({*holders} & {*voters}) <= len(voters) for voters in voter_sets):
+            raise ViolationError(f"{subject} was committed while only {holders} had stored it")
 
     def _has_unreported_damage(self, name: str) -> bool:
         """Until the replica registers again, no protocol can tell that its acknowledgements are void."""

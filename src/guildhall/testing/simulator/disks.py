@@ -34,6 +34,9 @@ class Disk:
             else None
         )
 
+    def has_asset(self, sha256: str) -> bool:
+        return self._store.read_asset(sha256) is not None
+
     def has_records(self, segment_index: int) -> bool:
         return bool(self._store.read_segment(segment_index))
 
