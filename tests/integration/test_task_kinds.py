@@ -22,8 +22,7 @@ def create_member(member_id, disclosure, rules=(), task_index=None):
     return MemberSpec(member_id=member_id, nodes=(source,), disclosure=disclosure, rules=rules)
 
 
-def test_steps_match_the_float64_reference_and_pass_verification_and_the_audit(tmp_path, monkeypatch):
-    monkeypatch.setenv("GUILDHALL_DRAFT_KINDS", "1")
+def test_steps_match_the_float64_reference_and_pass_verification_and_the_audit(tmp_path):
     members = (
         create_member("open", "members"),
         create_member("hidden", "protected"),

@@ -195,10 +195,7 @@ def test_causal_model_starts_with_its_own_head_and_exports_the_same_perplexity(t
         ("gpt2", "AutoModel", Task("text", kind="masked-token"), {}, "use kind='causal-language-model'"),
     ],
 )
-def test_random_head_or_wrong_direction_is_refused(
-    tmp_path, monkeypatch, model_type, class_name, task, options, message
-):
-    monkeypatch.setenv("GUILDHALL_DRAFT_KINDS", "1")
+def test_random_head_or_wrong_direction_is_refused(tmp_path, model_type, class_name, task, options, message):
     spec = write_model(tmp_path, model_type, class_name, [task], options)
 
     with pytest.raises(InvalidInputError, match=message):

@@ -38,12 +38,13 @@ _FINGERPRINT_TAIL_FACTOR = 5
 _DEFAULT_LAYER_COUNT = 3
 MINILM_NAME = "sentence-transformers/all-MiniLM-L6-v2"
 _ADAPTER_OPTIONS = {"adapted_layer_count": _DEFAULT_LAYER_COUNT, "pretrained_dropout": False}
-_POOLED_KINDS = {"classification", "multi-label", "pair-classification", "pair-regression", "pair-embedding"}
-# By model, the kinds whose words the lower floor hid from the decoders. It did not hide those of tagging on
-# the stand-in; see journal/task-kinds.md.
+_COMMON_KINDS = {"classification", "multi-label", "pair-regression", "pair-embedding"}
+# By model, the kinds whose words the lower floor hid from the decoders. On the stand-in, it did not hide
+# those of tagging and of pair classification. See journal/task-kinds.md.
 _MEASURED_KINDS = {
-    "standin": _POOLED_KINDS | {"masked-language-model", "causal-language-model"},
-    MINILM_NAME: _POOLED_KINDS | {"token-tagging"},
+    "standin": _COMMON_KINDS | {"masked-language-model", "causal-language-model"},
+    MINILM_NAME: _COMMON_KINDS | {"token-tagging", "pair-classification"},
+    "EleutherAI/pythia-14m": {"causal-language-model"},
 }
 
 

@@ -8,7 +8,7 @@ import torch
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.hashing import derive_seed
-from guildhall.data.kinds import list_kinds, refuse_draft_kinds
+from guildhall.data.kinds import list_kinds
 from guildhall.data.masking import verify_mask_option
 from guildhall.errors import IntegrityError, InvalidInputError
 from guildhall.models.conformance import verify_conformance
@@ -32,7 +32,6 @@ def build_model(spec: ModelSpec) -> FlatModel:
 
 def build_new_model(spec: ModelSpec) -> FlatModel:
     """Like build_model, with the checks that must not stop a cooperative which already has the model."""
-    refuse_draft_kinds(spec)
     verify_mask_option(spec)
     return _build_verified_model(_encode_spec(spec), is_new=True)
 

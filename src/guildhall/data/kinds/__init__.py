@@ -1,6 +1,5 @@
 """The kinds of task, and the operations on a batch that may hold samples of several."""
 
-import os
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
@@ -29,13 +28,6 @@ KINDS: dict[str, type[TaskKind]] = {
     "masked-language-model": MaskedLanguageModel,
     "causal-language-model": CausalLanguageModel,
 }
-_FINISHED_KINDS = {"classification", "masked-token"}
-
-
-def refuse_draft_kinds(spec: ModelSpec) -> None:
-    for task in spec.tasks:
-        if task.kind_name not in _FINISHED_KINDS and not os.environ.get("GUILDHALL_DRAFT_KINDS"):
-            raise InvalidInputError(f"kind={task.kind_name!r} is not in {sorted(_FINISHED_KINDS)}")
 
 
 def get_kind(spec: ModelSpec, task_index: int) -> TaskKind:

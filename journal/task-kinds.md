@@ -1,0 +1,84 @@
+# Task kinds
+
+## Problem
+
+A sample had one label, and about 37 files assumed that. Entity tagging was refused, one row per word reached an F1 of 0.02 where PEFT reached 0.80, and pairs, scores and label sets could not be expressed.
+
+## Design
+
+These options were compared by reasoning, and only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What does a kind define? | Its own loss, gradient and curvature in PyTorch: three things to get wrong for each kind | A readout: the states that its head reads, and class targets for them. Every loss is then a weighted sum of cross-entropies, and one backend derives the rest. |
+| Where do kinds live? | With the models | In `data/`, without importing PyTorch, because API servers and indexing processes need them |
+| Existing models | Running them through readouts: they would lose the compiled passes, and their bits | They keep their passes behind the same interface of per-sample losses. Their two kinds define readers, predictions and metrics. |
+| One output for all tasks | As for masked tokens: each tagged word would compute a vocabulary of logits | One head per task |
+| Regression | Squared error: it has a unit, and another curvature | The divergence from the score's position in its range, as a probability |
+| Negatives of a stored pair | The other samples of the batch: draws, subsets of 4 and slices of a probe would each give another loss | Two stored negatives with similar tokens. Each costs an encoder pass in every evaluation. |
+| A sample's weight | The mean over its targets: a word in a short row would count more | The sum, divided by a constant |
+| Split visits | For pooled kinds: a second wire format for targets | Every visit is local. A consenting node still sends mean states, so repeats are found. |
+| Curvature for protected scores | Labels drawn from the model, for each kind | Random signs on the logits, with the covariance of the softmax's Hessian |
+
+**The loss's scale matters less than we expected.** Until the learning rate decays, most updates are at their norm limit, and the optimizer scales each head by itself.
+
+## The label test
+
+The direction of the [label test](label-test.md) was the whole trunk. With several heads, wrong targets give very different products. These are per sample, in units of a sample's noise, with each head's own direction (MiniLM after 80 steps without noise, visits of 32, one run):
+
+| | Tagging | Multi-label | Pair labels | Scores | Embeddings |
+| --- | --- | --- | --- | --- | --- |
+| Correct targets | 0.0 | 0.3 | 0.3 | 1.2 | -0.5 |
+| Wrong targets | 1.2 | 1.5 | 4.0 | 3.3 | 3.1 |
+
+Shuffled tags had the product of uniform ones, because both are clipped. A member that tags nothing had 0.0, so the test misses it.
+
+The service cannot know a protected member's task. With one pooled gap, wrong tags would count as half wrong. With the smallest gap, a tenth of wrong pairs would count as a third.
+Testing one head per step needs no new field, but has as many times the variance as there are heads. So each head gets its own controls, and the leader sends factors that equalize their gaps. The step records them.
+
+What the first version got wrong:
+
+- **The assumed growth of a random update's norm.** It fitted 150 intents. With few classes, two random visits have a cosine of 0.2 to 0.4 instead of 0.06. The controls now measure it with a second visit.
+- **Weak heads never reached a discount.** Their samples had a weight of 0.03, so the standings' prior outweighed their whole horizon. The leader now writes forgotten evidence again, which extends the horizon up to twelve times.
+- **That horizon delayed a head that became testable late,** because its wrong targets had counted as correct. It now restarts. Shuffled tags then reached a discount of 97% by step 75 instead of 100.
+- **A score above the random controls' cleared shuffled pairs** in about a third of the steps, since the controls pool tasks. The score must now also be positive.
+
+A frozen language model head has no direction, and the product [would not separate](masked-tokens.md#random-words) shuffled text from an unknown language. Such text is not tested.
+
+**Norms.** Honest translators had 1.5 to 2.8 times the median norm early, and archives up to 5 times late. For a consenting node that discount lowered pay, so it no longer does with task heads. It still slows such a kind's learning.
+
+## Pay
+
+With the stand-in and the members of the example with three professions, without a cluster, shuffled tags earned 39% of an honest member's amount in a first month of 125 steps, and 17% in one of 300.
+Shuffled pairs earned 15 and 6%. Both were discounted by 99% from step 80 on. That run had a floor of 1,024.
+
+## Noise floors
+
+`experiments/task_recovery.py` trains a model on public rows, fixes it, and gives the [two decoders](noise-floor.md) one member's noisy updates. The member is a newcomer with 1,024 rows, whose updates are at their norm limit.
+That favors the observer, and needs only the member's own passes. Cells are the percentage of the member's unique tokens that the better decoder listed in its best layer, and in parentheses that of an absent member.
+Each cell is one run, with 145 to 1,119 such tokens. The column without noise covers one pass over the rows, or the tokens of 32 steps.
+
+| Model and kind | Tokens per row, at most | Samples x steps | Without noise | Floor 1,024 | 2,048 |
+| --- | --- | --- | --- | --- | --- |
+| Stand-in, tagging | 32 | 8 x 512 | 43 | 3.1 (1.4) | 2.4 (1.0) |
+| | 32 | 128 x 512 | 13 | 1.7 (1.0) | 2.4 (1.7) |
+| | 12 | 4 x 512 | 84 | **5.9** (0.8); 4.2 (2.5) | 2.7 (2.2) |
+| | 12 | 8 x 512 | | **5.7** (1.4) | 2.1 (0.6) |
+| | 12 | 16 x 512 | | **5.7** (0.8) | 3.3 (0.8) |
+| | 12 | 32 x 512 | 32 | 3.1 (1.9) | |
+| Stand-in, pair labels | 48 | 8 x 512 | 96 | **5.5** (1.1) | |
+| Stand-in, scores | 48 | 8 x 512 | 42 | 2.8 (4.7) | |
+| Stand-in, multi-label | 12 | 8 x 512 | 43 | 2.8 (5.6) | |
+| Stand-in, embeddings | 32 | 4 x 512 | 64 | 2.3 (2.4) | |
+| Stand-in, masked | 12 | 8 x 512 | 24 | 3.8 (4.4) | |
+| | 32 | 32 x 512 | 5 | 4.0 (5.5) | |
+| Stand-in, causal | 32 | 8 x 512 | 44 | 3.3 (0.8) | |
+| | 12 | 4 x 512 | | 1.2 (1.6) | |
+| MiniLM, tagging | 14 | 8 x 256 | 32 | 3.4 (2.9) | |
+| Pythia-14m, causal | 12 | 8 x 256 | 20 | 3.6 (2.8) | |
+
+**A wrong guess:** after the runs with 32 tokens, we gave every kind the lower floor. Short rows then exceeded the target of 5% for tagging, so the stand-in has the higher floor for it, and for pair labels.
+A floor of 256 would have saved small cooperatives much time, but gave 5.1% (1.4) for the causal stand-in with 4 short rows.
+
+The data are BC5CDR (Li et al., 2016, CC BY 4.0), GoEmotions (Demszky et al., 2020, Apache 2.0), SICK (Marelli et al., 2014, CC BY-NC-SA 3.0), the STS benchmark (Cer et al., 2017, scores CC BY-SA 4.0)
+with Philip May's machine translations, and WikiText-2 (Merity et al., 2016, CC BY-SA).
