@@ -187,7 +187,7 @@ class FaultInjector:
             )
         match fault.kind:
             case "pause":
-                return self._pause_processes(processes.list_process_trees(self.cluster, names))
+                return self._pause_process_trees(names)
             case "slow":
                 return self._throttle_processes(fault, names)
             case "partition" | "partition_inbound" | "partition_outbound":
@@ -207,6 +207,13 @@ class FaultInjector:
     async def _pause_processes(self, targets: Sequence[psutil.Process]) -> AsyncIterator[Effects]:
         async with processes.pause_processes(targets) as stopped_count:
             yield {"stopped_processes": stopped_count}
+
+    @contextlib.asynccontextmanager
+    async def _pause_process_trees(self, names: Sequence[str]) -> AsyncIterator[Effects]:
+        # Scanning thousands of processes would delay the traffic, which shares this event loop.
+        targets = await asyncio.to_thread(processes.list_process_trees, self.cluster, names)
+        async with self._pause_processes(targets) as effects:
+            yield effects
 
     @contextlib.asynccontextmanager
     async def _throttle_processes(self, fault: Fault, names: Sequence[str]) -> AsyncIterator[Effects]:
