@@ -84,6 +84,9 @@ class DuplicateIndex:
         self._sample_count = 0
         self._undo_log: deque[_Insertion] = deque(maxlen=MAX_REVERTED_STEPS)
 
+    def clear_tables(self) -> None:
+        self._tables.fill(0)
+
     def match_samples(
         self,
         residuals: Matrix,

@@ -50,6 +50,10 @@ class SampleInspector:
     def head_factors(self) -> tuple[float, ...]:
         return self._labels.head_factors
 
+    def allocate_memory(self) -> None:
+        """Call this on a new inspector, to take the page faults of its first add_sketches now."""
+        self._index.clear_tables()
+
     def add_scores(
         self,
         entries: Entries,

@@ -110,6 +110,7 @@ class Orchestrator:
                     _, head = await self._components.metadata.read_head()
                     snapshot = await self._components.writer.load_snapshot(head)
                     self._pool.member_table.update_members(snapshot.state.control)
+                    self._pool.inspector_cache.prepare_epoch(head)
 
     async def _lead_epoch(self, epoch: int, head: Head) -> None:
         had_workers = bool(self._pool.connected_names)
