@@ -11,9 +11,15 @@ import msgspec
 from guildhall.config import Endpoint, OrchestratorConfig
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.formats.wire.protocols import ORCHESTRATOR_PROTOCOL
-from guildhall.formats.wire.step_messages import LeaderLost, UpdateConfiguration, WorkerMessage
+from guildhall.formats.wire.step_messages import (
+    LeaderLost,
+    MeasuredVisits,
+    UpdateConfiguration,
+    WorkerMessage,
+)
 from guildhall.orchestrator.metrics import CONNECTED_WORKERS
 from guildhall.orchestrator.sends import Send
+from guildhall.orchestrator.standby import replay_visits
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.transport.congestion import CongestionDetector
 from guildhall.transport.connection import (
@@ -178,3 +184,5 @@ class WorkerConnections:
             self._lost_epochs[name] = message.epoch
         elif self.listener:
             self.listener.handle_message(name, message)
+        elif isinstance(message, MeasuredVisits):
+            replay_visits(message, self.pool.durations)

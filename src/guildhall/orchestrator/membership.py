@@ -298,6 +298,8 @@ class Membership:
         costs = pool.load_model.estimate_costs(self.table, self.control.policy.scoring)[indexes]
         measured = pool.load_model.estimate_slowdowns()
         slowdowns = np.array([measured.get(name, 1.0) for name in names])
+        # A new leader would otherwise undo what its predecessor measured, in its first step.
+        can_rebalance &= bool(measured)
         assigned = assign_members(
             candidates, costs, slowdowns, previous[indexes], can_rebalance=can_rebalance
         )

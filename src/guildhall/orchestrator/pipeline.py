@@ -25,6 +25,7 @@ from guildhall.orchestrator.noise_plans import choose_session_key
 from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.plans import Planner, build_assignments, divide_plan
 from guildhall.orchestrator.sends import Send
+from guildhall.orchestrator.standby import encode_visits
 from guildhall.orchestrator.step import PendingStep, Pin, PlannerState
 from guildhall.scheduling.deadlines import StepCloser
 from guildhall.schemas import WarmUp
@@ -329,7 +330,8 @@ class Pipeline:
         """Each worker sends its entries in step order, so the parent is already reduced."""
         self._on_stage_end(step.key.step, "traversal")
         visits = step.reduce_shards(self._get_reduced_state()[1], self._inspector)
-        self._pool.durations.record_step(visits, self._reduction_time and now - self._reduction_time)
+        step_seconds = self._reduction_time and now - self._reduction_time
+        self._pool.durations.record_step(visits, step_seconds)
         self._reduction_time = now
         member_indexes, reasons = step.entries["member_index"], step.entries["reason"]
         self._late_steps |= dict.fromkeys(member_indexes[reasons == Reason.LATE].tolist(), step.key.step)
@@ -343,7 +345,10 @@ class Pipeline:
         sends = self._start_step(now)
         self._inspector.add_sketches(step.get_sketches(), step.entries, self._get_reduced_state()[1].control)
         self._pool.inspector_cache.record_inspection(step.key.step)
-        return sends
+        return [
+            *sends,
+            Send(self.membership.hosts[-1].worker_names[-1:], encode_visits(visits, step_seconds)),
+        ]
 
     def _collect_scored_steps(self, now: float) -> None:
         """Draft records in step order, since each contains its parent's hash."""

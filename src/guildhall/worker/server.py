@@ -206,8 +206,12 @@ class WorkerServer:
             if connection is self._core.leader_link:
                 self._core.leader_link = None
                 self._stop_training()
-                for standby in self._orchestrators:
-                    standby.send_message(step_messages.LeaderLost(self._core.epoch))
+                self._send_to_standbys(step_messages.LeaderLost(self._core.epoch))
+
+    def _send_to_standbys(self, message: step_messages.Message) -> None:
+        for connection in self._orchestrators:
+            if connection is not self._core.leader_link:
+                connection.send_message(message)
 
     def _handle_orchestrator_message(
         self, connection: Connection, message: step_messages.OrchestratorMessage
@@ -235,6 +239,8 @@ class WorkerServer:
                 task = asyncio.create_task(self._store_steps(connection, message, core.control.manifest))
                 self._uploads.add(task)
                 task.add_done_callback(self._uploads.discard)
+            case step_messages.MeasuredVisits():
+                self._send_to_standbys(message)
             case _ if self._trainer:
                 if isinstance(message, step_messages.StartStep):
                     self._raise_agent_limits(max(message.quotas.values(), default=1))

@@ -284,6 +284,14 @@ class LeaderLost(Message, frozen=True):
     epoch: int
 
 
+class MeasuredVisits(Message, frozen=True):
+    """The leader sends this to one worker, which forwards it to the standbys. See orchestrator.standby."""
+
+    rows: bytes
+    pong_delay_seconds: float
+    step_seconds: float | None
+
+
 class StoreResult(Message, frozen=True):
     epoch: int
     request_id: int
@@ -312,6 +320,7 @@ OrchestratorMessage = (
     | StartTraining
     | TrainingMessage
     | StoreSteps
+    | MeasuredVisits
 )
 WorkerMessage = (
     WorkerStatus
@@ -321,5 +330,6 @@ WorkerMessage = (
     | EpochFailed
     | ControlMissing
     | LeaderLost
+    | MeasuredVisits
     | StoreResult
 )
