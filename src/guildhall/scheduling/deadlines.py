@@ -63,8 +63,6 @@ class Timers(NamedTuple):
     timeout_seconds: float
     # For the answer to a ping. Infinite if timeout_seconds would expire first.
     silence_seconds: float
-    # Replaces it for a node that has not missed a step briefly, and excludes one round trip.
-    early_silence_seconds: float
     # A node whose request has failed is not visited until it answers a ping within this time.
     readmission_seconds: float
     # A node is avoided while its pings take this much longer than a sibling's.
@@ -164,18 +162,19 @@ class TimerSettings:
             timeout_seconds = min(timeout_seconds, expected_seconds + slack_seconds)
         hedge_factor = LOCAL_HEDGE_FACTOR if is_local else SPLIT_HEDGE_FACTOR
         transfer_seconds = SILENCE_ROUND_TRIP_COUNT * size_factor * round_trip_seconds
-        silence_seconds = self._min_deadline_seconds + transfer_seconds
-        readmission_seconds = silence_seconds if silence_seconds < math.inf else self._min_deadline_seconds
+        readmission_seconds = self._min_deadline_seconds + (
+            transfer_seconds if transfer_seconds < math.inf else 0
+        )
+        silence_seconds = max(plan.silence_seconds, plan.silence_fraction * self._min_deadline_seconds)
+        silence_seconds = min(silence_seconds, self._min_deadline_seconds) + transfer_seconds
         if REQUEST_PING_INTERVAL_SECONDS + silence_seconds >= timeout_seconds:
             silence_seconds = math.inf
-        early_seconds = max(plan.silence_seconds, plan.silence_fraction * self._min_deadline_seconds)
         return Timers(
             expected_seconds,
             round_trip_seconds,
             min(hedge_factor * expected_seconds + HEDGE_MARGIN_SECONDS, timeout_seconds),
             timeout_seconds,
             silence_seconds,
-            early_seconds + (SILENCE_ROUND_TRIP_COUNT * size_factor - 1) * round_trip_seconds,
             min(readmission_seconds, timeout_seconds),
             2 * typical_seconds + MIN_TOLERANCE_SECONDS,
         )

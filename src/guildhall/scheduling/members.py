@@ -33,6 +33,8 @@ class MemberTable:
 
     def update_members(self, control: ControlState) -> None:
         previous, self._control = self._control, control
+        if previous is control:
+            return
         if previous and _list_settings(previous) != _list_settings(control):
             previous = None
         changed_members = list_changed_members(previous, control)

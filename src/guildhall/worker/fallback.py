@@ -5,8 +5,9 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from guildhall.accounting.control import ControlState, Member, Node
-from guildhall.accounting.quotas import MAX_RELATIVE_SAMPLING_RATE, allocate_batch, count_distinct_samples
+from guildhall.accounting.quotas import MAX_RELATIVE_SAMPLING_RATE, count_distinct_samples
 from guildhall.learning.planner import get_row_set_digest, list_nodes_with_data
+from guildhall.scheduling.members import MemberTable
 
 # This share of the usable rows is not limited, so that a short outage costs no visit.
 BURST_SHARE = 0.25
@@ -24,7 +25,7 @@ class FallbackLimiter:
         self._levels: dict[str, dict[int, float]] = {}
         # By member_id: the samples that its visits have requested since its buckets were last drained.
         self._requested_counts = Counter[str]()
-        self._control: ControlState | None = None
+        self._table = MemberTable()
         self._quotas: dict[str, int] = {}
         # In samples per row and step.
         self._median_rate = 0.0
@@ -65,9 +66,9 @@ class FallbackLimiter:
                 levels[node.index] = levels.get(node.index, 0) + pass_count
 
     def _read_quotas(self, control: ControlState) -> None:
-        if control is not self._control:
-            self._control = control
-            self._quotas = allocate_batch(control).quotas
+        self._table.update_members(control)
+        if self._quotas is not self._table.allocation.quotas:
+            self._quotas = self._table.allocation.quotas
             sizes = count_distinct_samples(control.list_enrolled_members())
             pairs = zip(self._quotas.values(), sizes, strict=True)
             self._median_rate = statistics.median_high(quota / size for quota, size in pairs if size)
