@@ -1,5 +1,6 @@
 """A step closes without nodes that have stopped, and waits for those that are only queued or busy."""
 
+import math
 from itertools import pairwise
 
 import numpy as np
@@ -156,6 +157,15 @@ def test_member_that_was_late_at_another_worker_costs_no_second_wait():
     start_step(worker, LINKS[:1], late_steps={0: -1, 1: -1})
     reasons = [decision.verdict.reason for decision in worker.finish_step().values()]
     assert reasons == [Reason.UNRESPONSIVE] + [Reason.NONE] * 15
+
+
+def test_member_that_timed_out_in_the_first_step_returns_only_after_a_prompt_ping():
+    worker, fields = create_worker(), {"visit_seconds": (2.25,) * 16, "round_trip_seconds": (math.inf,) * 16}
+    start_step(worker, LINKS[:1], late_steps={0: -1}, **fields)
+    finish_step(worker)
+    worker.deliver_reply(LINKS[0], Pong(worker.now - 1.5))
+    start_step(worker, [], **fields)
+    assert finish_step(worker) == Reason.UNRESPONSIVE
 
 
 def test_stopped_node_on_a_slow_link_is_hedged_before_its_reply_is_due():

@@ -132,7 +132,8 @@ class Shard:
                 filter(None, (self._sessions.find_session(member.member_id, each) for each in nodes))
             )
             if all(session.missed_step < step for session in sessions):
-                seconds = self._timer_settings.compute_timers(index, is_local=True).hedge_seconds
+                timers = self._timer_settings.compute_timers(index, is_local=True)
+                seconds = min(timers.hedge_seconds, timers.readmission_seconds)
                 for session in (each for each in sessions if not each.has_failed):
                     self._sessions.suspend_session(session, seconds, step, now)
                     actions.append(session.send_ping(now))
