@@ -157,6 +157,10 @@ FILES = {
         format_table([("id", "text", "label"), (1, ENTITIES[0].text, json.dumps(list_regions(ENTITIES[0])))]),
         ENTITIES[:1],
     ),
+    "doccano_labels.csv": (
+        format_table([("text", "labels"), *((each.text, list(each.spans)) for each in ENTITIES)]),
+        ENTITIES,
+    ),
     "doccano_lists.jsonl": (
         format_json_lines({"text": each.text, "label": each.labels} for each in CODES),
         CODES,
@@ -169,7 +173,7 @@ FILES = {
     **{
         f"joined_{index}.csv": (format_table([("text", "labels"), ("first", cell), ("second", "B")]), CODES)
         for index, cell in enumerate(
-            ["a,c", "a; c;", "c|a", "a#c", "a c", "['a', 'c']", '{"choices": ["a", "c"]}']
+            ["a,c", "a; c;", "c|a", "a#c", "a c", "{a,c}", "['a', 'c']", '{"choices": ["a", "c"]}']
         )
     },
     "glue.tsv": (
@@ -313,7 +317,7 @@ def test_tags_and_labels_have_the_names_in_the_metadata(tmp_path, name):
         ({"text": "secret", "text_pair": "a", "score": 50}, "score is out of range"),
         (
             {"text": "secret", "text_pair": "a", "score": None},
-            "has a second text in the column 'text_pair', but no",
+            "has a second text, but no label",
         ),
         ({"text": "secret", "text_pair": "", "task": "entailment", "label": "no"}, "text_pair is empty"),
         (
@@ -325,7 +329,11 @@ def test_tags_and_labels_have_the_names_in_the_metadata(tmp_path, name):
             {"sentence1": "secret", "sentence2": "a", "gold_label": "no"},
             "has a value in the column 'gold_label'",
         ),
-        ({"text": "secret", "text_pair": "a " * 17}, "a text has about 17 tokens"),
+        ({"source": "secret", "target": "a " * 17}, "a text has about 17 tokens"),
+        ({"text": "secret", "labels": [], "entities": [[0, 1, "x"]]}, "task is missing"),
+        ({"text": "secret", "text_pair": "a"}, "has a second text"),
+        ({"premise": "secret", "hypothesis": "a"}, "has a second text"),
+        ({"source": "secret@example.org", "target": "a@example.org"}, "has a second text"),
         ({"translation": {"en": "secret", "de": "a", "fr": "b"}}, "has 3 languages"),
         (
             create_task(
@@ -392,6 +400,18 @@ def test_languages_select_the_variants_and_the_task(tmp_path):
 
 
 @pytest.mark.parametrize(
+    ("name", "content"), [("a.tsv", "en\tfr\na\tb\n"), ("a.jsonl", '{"fr": "b", "en": "a"}')]
+)
+def test_columns_named_by_languages_outweigh_the_default_task(tmp_path, name, content):
+    tasks = [
+        Task(tag, kind="pair-embedding", languages=("en", tag), is_default=tag == "de")
+        for tag in ("de", "fr")
+    ]
+    examples = read_examples(write_file(tmp_path / name, content), replace(SPEC, tasks=tuple(tasks)))
+    assert examples == [Example("a", "fr", text_pair="b")]
+
+
+@pytest.mark.parametrize(
     "rows",
     [
         [(f"secret{index}@example.org", f"Some text {index}.") for index in range(9)],
@@ -399,6 +419,12 @@ def test_languages_select_the_variants_and_the_task(tmp_path):
         [("customer", "comment"), *((f"Secret {name}", f"{name} likes it.") for name in "abcde")],
         [("id", "en"), *((f"secret{index}", f"Some text {index}.") for index in range(9))],
         [(*pair, "secret source") for pair in PAIRS],
+        [(f"Secret {name}son", f"{name} has a migraine") for name in "ABCDE"],
+        [(f"secret patient {name}", f"Patient {name} has a migraine.") for name in "abcde"],
+        [
+            (f"Is secret {name} open?", f"Office {name} is open on all days but Sundays and holidays.")
+            for name in "abcde"
+        ],
     ],
 )
 def test_other_table_is_not_taken_for_translations(tmp_path, rows):
@@ -436,7 +462,7 @@ def test_line_of_prose_may_exceed_the_limit_of_a_row(tmp_path, monkeypatch):
 
 
 def test_error_of_a_validation_file_lists_all_pairs_that_are_too_long(tmp_path):
-    rows = [{"text": "a " * length, "text_pair": "b"} for length in (17, 1, 18, 19)]
+    rows = [{"source": "a " * length, "target": "b"} for length in (17, 1, 18, 19)]
     with pytest.raises(InvalidInputError, match=r"line 1: .* 2 more are too long: line 3, line 4$"):
         read_examples(write_file(tmp_path / "rows.jsonl", format_json_lines(rows)), SPEC)
 
@@ -494,7 +520,7 @@ def test_random_row_gives_an_error_or_an_example_that_uploads_unchanged(tmp_path
 
     rows = [
         {**texts, **{name: create_value(2) for name in generator.sample(names, 2)}}
-        for texts in [{"text": "a b"}, {"text": "a", "text_pair": "b"}] * 4000
+        for texts in [{"text": "a b"}, {"source": "a", "target": "b"}] * 4000
     ]
     parser, task_indexes = ExampleParser(SPEC), set()
     for each in stream_documents(write_file(tmp_path / "rows.jsonl", format_json_lines(rows)), SPEC):
@@ -517,9 +543,9 @@ def test_duplicates_have_the_same_texts_and_targets(tmp_path):
         *({"text": "flu shot", "spans": spans} for spans in ([], [[0, 3, "drug"]], [[0, 8, "drug"]])),
         {"text": "Flu  shot", "spans": [[0, 9, "drug"]]},
         *({"text": "a", "labels": labels} for labels in (["a"], ["a", "b"], ["b", "a"])),
-        *({"text": a, "text_pair": b} for a, b in ("ab", "ac", "BA")),
+        *({"source": a, "target": b} for a, b in ("ab", "ac", "BA")),
         *({"text": a, "text_pair": b, "label": "no"} for a, b in ("ab", "ba", "AB")),
-        {"text": "a " * 17, "text_pair": "b"},
+        {"source": "a " * 17, "target": "b"},
         {"text": "fluoride", "spans": [[0, 3, "disease"]]},
     ]
     open_files(path := write_file(tmp_path / "rows.jsonl", format_json_lines(rows)), spec=SPEC)
@@ -538,9 +564,10 @@ def test_duplicates_have_the_same_texts_and_targets(tmp_path):
 def test_exclusion_covers_the_rows_of_an_export_that_have_no_annotation(tmp_path):
     paths = [
         write_file(tmp_path / "a.csv", "text,spans\nsecret,\n"),
+        write_file(tmp_path / "a.jsonl", '{"source": "secret", "target": "without its null score"}'),
         write_file(tmp_path / "b.txt", "public\n"),
     ]
-    batch = open_files(*paths, spec=SPEC).read_batch(np.arange(2), excluded_tasks=[1])
+    batch = open_files(*paths, spec=SPEC).read_batch(np.arange(3), excluded_tasks=[1])
     assert np.array_equal(batch.tokens, encode_examples(SPEC, [Example("public")]).tokens)
 
 

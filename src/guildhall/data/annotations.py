@@ -17,6 +17,8 @@ def apply_annotations(values: Values, class_names: Mapping[str, Sequence[str]]) 
     # Prodigy keeps the suggested label in a row that it exports with such an answer.
     if "answer" in values and (answer := str(values["answer"]).strip().lower()) in ("reject", "ignore"):
         raise RejectedRowError(f"has answer={answer!r}, so its annotator did not accept it")
+    if "lacks_annotation" in values:
+        raise RejectedRowError("is a task of Label Studio without a submitted annotation")
     for column_name, names in class_names.items():
         if isinstance(value := values.get(column_name), list):
             values[column_name] = [_get_class_name(column_name, each, names) for each in value]

@@ -1,5 +1,6 @@
 """The one path from a data file, validation file or probe to tokens and targets."""
 
+import contextlib
 import functools
 import itertools
 import math
@@ -33,15 +34,17 @@ from guildhall.data.rows import COLUMN_NAMES, Values
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.data.version_4_tables import Version4TableParser
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import READER_VERSION, FileLayout, RowSchema
+from guildhall.formats.indexes import READER_VERSION, FileLayout, ListTypes, RowSchema
 
 __all__ = ["Document", "Example"]
 
 # The most examples that read_examples holds in memory. Training data has no limit.
 MAX_EXAMPLE_COUNT = 1 << 20
 MAX_LISTED_ROWS = 100
+INSPECTED_ROW_COUNT = 1000
 
-_KINDS_BY_FORMAT = {"conll": "token-tagging", "tmx": "pair-embedding"}
+# The item of RowSchema.formats that a reader of the format has, and a kind with such a reader.
+_FEATURES_BY_FORMAT = {"conll": ("conll", "token-tagging"), "tmx": ("pair-table", "pair-embedding")}
 _BASIC_NAMES = frozenset(COLUMN_NAMES)
 # Equal values of these types mean the same, unlike 1 and True. An ellipsis stands for an absent column.
 _KEY_TYPES = frozenset((str, int, type(None), type(...)))
@@ -91,10 +94,11 @@ class ExampleParser:
     def read_layout(self, path: Path, dialect: str) -> FileLayout:
         """Raises InvalidInputError also if no task reads the file's format."""
         layout = read_layout(path, dialect, self.schema)
-        if (kind := _KINDS_BY_FORMAT.get(layout.format)) and all(
-            task.kind != kind for task in self._spec.tasks
-        ):
+        feature, kind = _FEATURES_BY_FORMAT.get(layout.format, ("", ""))
+        if feature and feature not in self.schema.formats:
             raise InvalidInputError(f"is for a task with {kind=}, but the model has none")
+        if len(self._labelled_readers) > 1 and any(reader.list_type for reader in self.readers):
+            return msgspec.structs.replace(layout, list_types=self._find_list_types(path, layout, dialect))
         return layout
 
     def resolve_example(self, example: Example) -> Document:
@@ -106,7 +110,7 @@ class ExampleParser:
             values["labels"] = list(example.labels)
         if example.spans is not None:
             values["spans"] = list(map(list, example.spans))
-        return self._read_row({"text": "", **values})
+        return self._read_row({"text": "", **values}, (("labels", "labels"),))
 
     def find_labelled_task(self, name: str) -> int:
         """Return the index of a task with targets. name may be blank if the model has a default task."""
@@ -114,6 +118,21 @@ class ExampleParser:
         if (task := self._spec.tasks[task_index]).is_for_text:
             raise InvalidInputError(f"task={task.name!r} is for unlabelled text and has no labels")
         return task_index
+
+    def _find_list_types(self, path: Path, layout: FileLayout, dialect: str) -> ListTypes:
+        """An empty list can mean no entity, no label or no annotation, so other rows must show which."""
+        list_types: set[tuple[str, str]] = set()
+        with contextlib.closing(read_chunks(path, layout, layout.start, dialect)) as chunks:
+            rows = (row for chunk in chunks for row in parse_rows(chunk.content, chunk.layout))
+            # The scan reports a problem of the file at its position.
+            with contextlib.suppress(InvalidInputError):
+                for _, _, values in itertools.islice(rows, INSPECTED_ROW_COUNT):
+                    if not isinstance(values, str):
+                        parse_lists(values)
+                        list_types.update(
+                            (each.find_evident_list(values), each.list_type) for each in self.readers
+                        )
+        return tuple(sorted(each for each in list_types if each[0]))
 
     def _is_example(self, layout: FileLayout, values: Values) -> bool:
         return isinstance(self._parse_values(layout, values), Document)
@@ -130,14 +149,14 @@ class ExampleParser:
                 parse_lists(columns)
             if self._reader_version >= 4:
                 apply_annotations(columns, layout.class_names)
-            document = self._read_row(columns, layout.list_type)
+            document = self._read_row(columns, layout.list_types)
             if (
                 self._reader_version >= 4
                 and layout.format == "delimited"
                 and (columns["text"] in _MISSING_VALUES or document.text_pair in _MISSING_VALUES)
             ):
                 raise InvalidInputError("text is NULL or NA, which databases and R write for no value")
-            if document.task_index == self._spec.text_task_index and "task" not in columns:
+            if "task" not in columns and self.readers[document.task_index].may_lack_target(columns):
                 # Spark and other writers of JSON omit the key of a null label.
                 may_have_label = layout.format in ("json", "json-array") or not columns.keys().isdisjoint(
                     ("label", *layout.schema.column_names)
@@ -147,14 +166,14 @@ class ExampleParser:
         except InvalidInputError as error:
             return error
 
-    def _read_row(self, values: Values, list_type: str = "") -> Document:
+    def _read_row(self, values: Values, list_types: ListTypes = ()) -> Document:
         task_name = convert_to_string(values.get("task"), "task").strip()
         reader = None
         if self._spec.has_task_heads:
             reader = (
                 self.readers[self._tasks.find_index(task_name)]
                 if task_name
-                else self._choose_reader(values, list_type)
+                else self._choose_reader(values, list_types)
             )
         elif convert_to_string(get_single_label(values, self._reader_version), "label").strip():
             reader = self.readers[self.find_labelled_task(task_name)]
@@ -162,7 +181,7 @@ class ExampleParser:
             return document
         return self._read_unlabelled_text(values, task_name)
 
-    def _choose_reader(self, values: Values, list_type: str) -> ExampleReader | None:
+    def _choose_reader(self, values: Values, list_types: ListTypes) -> ExampleReader | None:
         """Return the reader of a row that names no task."""
         fits = [reader.rate_row(values) for reader in self._labelled_readers]
         if not (best_fit := max(fits, default=Fit.NONE)):
@@ -170,11 +189,14 @@ class ExampleParser:
         readers = [
             reader for reader, fit in zip(self._labelled_readers, fits, strict=True) if fit == best_fit
         ]
-        if list_type and isinstance(values.get("label"), list):
-            readers = [reader for reader in readers if reader.list_type == list_type] or readers
+        types = {list_type for name, list_type in list_types if isinstance(values.get(name), list)}
+        if not any(has_content(values.get(name)) for name in ("spans", "entities")):
+            readers = [reader for reader in readers if reader.list_type in types] or readers
         if len(readers) == 1 or best_fit == Fit.MISMATCH:
             return readers[0]
-        if default_reader := next((reader for reader in readers if reader.task.is_default is True), None):
+        default_reader = next((reader for reader in readers if reader.task.is_default is True), None)
+        # An empty list of another kind's file would be a valid target of the default task.
+        if default_reader and not (default_reader.list_type and len(set(map(type, readers))) > 1):
             return default_reader
         names = [reader.task.name for reader in readers]
         raise InvalidInputError(
@@ -191,9 +213,10 @@ class ExampleParser:
                 raise InvalidInputError(
                     "has a label, but its task, or every task of the model, takes another kind of target"
                 )
-            if name := find_second_text(values):
+            if find_second_text(values):
                 raise UnlabelledExampleError(
-                    f"has a second text in the column {name!r}, but no label or score that a task reads"
+                    "has a second text, but no label or score that a task reads; if the texts have one "
+                    "meaning, name their task, or name the columns 'source' and 'target'"
                 )
         text = get_text(values)
         if not spec.has_text_task:

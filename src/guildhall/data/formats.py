@@ -11,7 +11,7 @@ import os
 import re
 import urllib.parse
 import zlib
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, cast
 
@@ -21,7 +21,7 @@ from guildhall.config import DialectSetting
 from guildhall.data import conll, delimited, prose, tmx
 from guildhall.data.file_prefix import open_prefix
 from guildhall.data.headers import DELIMITERS, find_header
-from guildhall.data.json_rows import ARRAY_START_PATTERN, find_list_type, parse_json_line, read_array
+from guildhall.data.json_rows import ARRAY_START_PATTERN, parse_json_line, read_array
 from guildhall.data.pair_tables import find_pair_layout
 from guildhall.data.rows import (
     BASIC_SCHEMA,
@@ -177,8 +177,6 @@ def read_layout(path: Path, dialect: str = "auto", schema: RowSchema = BASIC_SCH
     _require_utf8(data)
     suffix = (Path(path.stem) if layout.codec else path).suffix.lower()
     if file_format == "json":
-        if schema.column_names:
-            layout = replace(layout, list_type=find_list_type(data))
         is_array = suffix == ".json" and ARRAY_START_PATTERN.match(data)
         return replace(layout, format="json-array") if is_array else layout
     if file_format == "delimited" and data.strip():
@@ -220,7 +218,7 @@ def read_chunks(
     dialect: str = "auto",
     file_size: int | None = None,
     is_resumed: bool = False,
-) -> Iterator[Chunk]:
+) -> Generator[Chunk, None, None]:
     """Yield the file from start on, which is layout.start or the end of an earlier chunk with layout.
 
     Bytes of path beyond file_size are not read. With is_resumed, raises LineContinuedError.

@@ -22,19 +22,8 @@ from guildhall.formats.indexes import READER_VERSION, RowSchema
 
 ARRAY_START_PATTERN = re.compile(rb"(?:\xef\xbb\xbf)?\s*+\[\s*+\{")
 
-# As doccano and Label Studio write spans, and two or more labels.
-_LIST_PATTERNS = {
-    "spans": re.compile(rb'"label"\s*+:\s*+\[\s*+[\[{]|"type"\s*+:\s*+"labels"'),
-    "labels": re.compile(rb'"(?:label|choices)"\s*+:\s*+\[\s*+"(?:[^"\\]|\\.)*+"\s*+,'),
-}
 _SPACE_PATTERN = re.compile(r"\s*+")
 _SEPARATOR_PATTERN = re.compile(r"\s*+([,\]])")
-
-
-def find_list_type(data: bytes) -> str:
-    """Return FileLayout.list_type for a file that begins with data."""
-    names = [name for name, pattern in _LIST_PATTERNS.items() if pattern.search(data)]
-    return names[0] if len(names) == 1 else ""
 
 
 def parse_json_line(line: str, schema: RowSchema, reader_version: int) -> Values | str:

@@ -29,7 +29,7 @@ def convert_task(task: dict[str, Any], schema: RowSchema) -> Values | str | None
         return "is a task of Label Studio whose annotations are malformed"
     if any(each != results[0] for each in results):
         return f"has {len(results)} annotations that disagree; mark one as ground truth, or delete the others"
-    return values | (results[0] if results else {"answer": "ignore"})
+    return values | (results[0] if results else {"lacks_annotation": True})
 
 
 def _convert_results(results: list[Any]) -> Values:
@@ -48,7 +48,8 @@ def _convert_results(results: list[Any]) -> Values:
             raise InvalidInputError(
                 "has a result that is not of the type labels, choices, taxonomy, rating or number"
             )
-    values: Values = {"entities": sorted(spans, key=str)} if spans else {}
+    # A project has one kind of annotation, or spans beside another. Without any, the list is empty.
+    values: Values = {"entities" if labels else "label": sorted(spans, key=str)} if spans else {}
     if scores:
         values["score"] = scores[0] if len(scores) == 1 else scores
     return values | {"label": sorted(labels)} if labels or not values else values

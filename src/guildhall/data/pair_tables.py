@@ -10,10 +10,12 @@ from msgspec.structs import replace
 
 from guildhall.data.delimited import apply_header
 from guildhall.data.headers import MAX_HEADER_LINE_NUMBER, Header
+from guildhall.data.prose import ends_sentence
 from guildhall.data.rows import UNSPACED_LETTERS, decode_line
 from guildhall.formats.indexes import FileLayout
 
 INSPECTED_LINE_COUNT = 1000
+MAX_LENGTH_RATIO = 2
 
 _LANGUAGE_TAG_PATTERN = re.compile(r"([a-z]{2,3})(?:[-_][a-z0-9]{2,8})*")
 _PHRASE_PATTERN = re.compile(rf"[^\W\d]\W{{0,9}} \W{{0,9}}[^\W\d]|[{UNSPACED_LETTERS}]|[^\W\d][.!?]\Z")
@@ -40,15 +42,19 @@ def find_pair_layout(data: bytes, layout: FileLayout, delimiters: str, dialect: 
             start = sum(map(len, lines[: index + 1]))
             layout = replace(layout, start=start, header_line_count=index + 1, languages=languages)
             return _apply_names(layout, delimiter, dialect, lines[index].count(delimiter.encode()) - 1)
-    # Without a header, both columns must hold phrases, so that no identifier, address or label trains.
+    # Without a header, the columns must look like translations, so that no name, address or label trains.
     rows = _split_lines(lines, "\t") if delimiters[0] == "\t" else []
     if not rows or len(rows[0]) != 2 or all(map(_COLUMN_NAME_PATTERN.fullmatch, rows[0])):
         return None
-    return _apply_names(layout, "\t", dialect) if _has_phrases(rows) else None
+    return (
+        _apply_names(layout, "\t", dialect)
+        if _has_phrases(rows) and 2 * sum(map(_is_parallel, rows)) > len(rows)
+        else None
+    )
 
 
 def _apply_names(layout: FileLayout, delimiter: str, dialect: str, blank_count: int = 0) -> FileLayout:
-    names = ("text", "text_pair", *[""] * blank_count)
+    names = ("source", "target", *[""] * blank_count)
     return apply_header(layout, Header(0, 0, delimiter, names, False), dialect)
 
 
@@ -69,6 +75,16 @@ def _has_phrases(rows: list[list[str]]) -> bool:
         for index in (0, 1)
     )
     return 3 * min(map(len, phrase_sets)) > len(rows)
+
+
+def _is_parallel(row: list[str]) -> bool:
+    """Return whether two cells have similar lengths, both or neither end a sentence, and none is a name."""
+    if len(row) != 2 or any(cell.istitle() and not ends_sentence(cell) for cell in row):
+        return False
+    # Chinese has few characters, and Hindi has many bytes.
+    lengths = [sorted(map(len, row)), sorted(len(cell.encode(errors="replace")) for cell in row)]
+    is_similar = any(longer <= MAX_LENGTH_RATIO * shorter for shorter, longer in lengths)
+    return is_similar and ends_sentence(row[0]) == ends_sentence(row[1])
 
 
 def _find_language(name: str) -> str:

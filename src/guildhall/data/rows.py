@@ -55,11 +55,12 @@ def find_columns(
     names = tuple(normalize_column_name(name, schema) for name in names)
     text_keys = dict(zip(find_text_names(set(names), schema), ("text", "text_pair"), strict=False))
     for index, name in enumerate(names):
-        keys = [text_keys[name]] if name in text_keys else []
-        for key in keys + [name] * (name in COLUMN_NAMES or name in schema.column_names):
-            if indexes.setdefault(key, index) != index:
-                raise InvalidInputError(f"has more than one {name!r} column")
-        if name in QUALIFIER_NAMES and not keys and reader_version >= 4:
+        if name in text_keys or name in COLUMN_NAMES or name in schema.column_names:
+            # A column that replaces "text" also keeps its own name.
+            for key in text_keys.get(name, name), name:
+                if indexes.setdefault(key, index) != index:
+                    raise InvalidInputError(f"has more than one {name!r} column")
+        elif name in QUALIFIER_NAMES and reader_version >= 4:
             indexes.setdefault(name, index)
     if "text" not in indexes:
         raise InvalidInputError(f"has no 'text' column{describe_text_names(schema)}")

@@ -33,6 +33,8 @@ _MARKER_PREFIX = "format-version-"
 _LENGTH_BYTES = 4
 
 FileFormat = Literal["json", "delimited", "text", "parquet", "arrow", "json-array", "tmx", "conll", "prose"]
+# Each column in which the first rows of a file have lists, with their type: "spans" or "labels".
+ListTypes = tuple[tuple[str, str], ...]
 
 
 class RowSchema(msgspec.Struct, frozen=True, array_like=True, cache_hash=True):
@@ -66,8 +68,7 @@ class FileLayout(msgspec.Struct, frozen=True, array_like=True):
     languages: tuple[str, ...] = ()
     # Of a TMX file.
     encoding: str = ""
-    # "spans" or "labels" if the start of a JSON file has lists of only that type in the column "label".
-    list_type: str = ""
+    list_types: ListTypes = ()
 
     @property
     def is_addressed_by_row(self) -> bool:

@@ -116,6 +116,7 @@ def has_indexed_content(
                 layout,
                 partition_values=state.layout.partition_values,
                 dialect_penalties=state.layout.dialect_penalties,
+                list_types=state.layout.list_types,
             )
         if layout != state.layout:
             return False

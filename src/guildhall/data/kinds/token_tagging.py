@@ -17,6 +17,7 @@ from guildhall.data.batch import NO_TARGET, Batch, IntArray
 from guildhall.data.documents import Document
 from guildhall.data.kinds.base import TARGETS_PER_LABEL, Inference, Readout, TaskKind
 from guildhall.data.readers.entities import EntityReader
+from guildhall.errors import InvalidInputError
 
 # A new head predicts that this fraction of words is outside any entity.
 INITIAL_OUTSIDE_PROBABILITY = 0.85
@@ -39,6 +40,14 @@ class TokenTagging(TaskKind):
     reader_type = EntityReader
     head_type = "token"
     min_label_count = 1
+
+    def validate_task(self) -> None:
+        super().validate_task()
+        if tags := [name for name in self.task.labels if name == "O" or name.startswith(("B-", "I-"))]:
+            raise InvalidInputError(
+                f"task={self.task.name!r} has the tags {tags} as labels; list only the entity types, "
+                "such as 'PER' for B-PER and I-PER"
+            )
 
     def count_outputs(self) -> int:
         return 1 + 2 * len(self.task.labels)

@@ -28,7 +28,7 @@ class Fit(enum.IntEnum):
 class ExampleReader:
     """Serves one task. Its results determine stored indexes, so a change needs a new READER_VERSION."""
 
-    # The reader is preferred for a short list in the column "label" of a file with this FileLayout.list_type.
+    # What the reader finds in a list, if an empty one is a target. See FileLayout.list_types.
     list_type = ""
 
     def __init__(self, spec: ModelSpec, task_index: int, reader_version: int = READER_VERSION) -> None:
@@ -47,6 +47,14 @@ class ExampleReader:
 
     def rate_row(self, values: Values) -> Fit:
         return Fit.NONE
+
+    def find_evident_list(self, values: Values) -> str:
+        """Return the name of a column whose list in this row can only have list_type, or an empty string."""
+        return ""
+
+    def may_lack_target(self, values: Values) -> bool:
+        """Return whether the row could be one of another task, whose writer omitted a null target."""
+        return self.task.is_for_text
 
     def read_row(self, values: Values) -> Document | None:
         """Return None if the row has no target for the task. Raises InvalidInputError."""

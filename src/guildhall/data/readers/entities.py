@@ -46,8 +46,10 @@ class EntityReader(ExampleReader):
         name = _find_span_column(values)
         if name in ("label", "labels") and values[name]:
             return Fit.SPECIFIC
-        # An empty list in "labels" is more often a set of labels.
-        return Fit.POSSIBLE if name == "labels" else Fit.TYPICAL if name else Fit.NONE
+        return Fit.TYPICAL if name else Fit.NONE
+
+    def find_evident_list(self, values: Values) -> str:
+        return next((name for name in ("label", "labels") if is_span_list(values.get(name))), "")
 
     def read_row(self, values: Values) -> Document | None:
         find_type = self._types.find_index

@@ -77,6 +77,12 @@ class LabelSetReader(ExampleReader):
             return Fit.MISMATCH
         return Fit.TYPICAL if names[0] == "labels" or isinstance(values["label"], list) else Fit.POSSIBLE
 
+    def find_evident_list(self, values: Values) -> str:
+        if self.rate_row(values) != Fit.TYPICAL:
+            return ""
+        is_long = isinstance(label := values.get("label"), list) and len(label) > 1
+        return "labels" if has_content(values.get("labels")) else "label" if is_long else ""
+
     def read_row(self, values: Values) -> Document | None:
         if not (names := _list_label_columns(values)):
             return None
@@ -116,6 +122,9 @@ class LabelSetReader(ExampleReader):
 
     def _split_labels(self, cell: str) -> tuple[int, ...]:
         """A label may contain a separator, so use the one reading in which every part is a label."""
+        if not self.labels.has_name(cell) and (cell[0], cell[-1]) in (("[", "]"), ("{", "}")):
+            # Spark and PostgreSQL write an array without quotes.
+            cell = cell[1:-1]
         separators = [each for each in LABEL_SEPARATORS if each in cell]
         if not separators or self.labels.has_name(cell):
             return self._look_up_names([cell])

@@ -1,7 +1,11 @@
 """Two texts with a label, with a score, or as translations of each other. A pair is never truncated."""
 
+import functools
+import re
+from collections.abc import Iterable
 from typing import cast
 
+from guildhall.accounting.manifest import Task
 from guildhall.data.cells import convert_to_mapping, convert_to_string, get_text, has_content
 from guildhall.data.documents import Document, Example, LongExampleError, RejectedRowError, Sample
 from guildhall.data.names import list_numbers
@@ -28,6 +32,11 @@ PAIR_NAMES = (
     ("source_text", "target_text"),
     *(("src", name) for name in ("tgt", "trg", "mt")),
 )
+# Of those, the names that indicate texts with one meaning, and those that never do.
+_TRANSLATION_NAMES = ("anchor", "english", "source", "source_text", "tgt", "trg")
+_JUDGED_NAMES = ("hypothesis", "question1", "question_1", "mt")
+# A graph's edges or a mail log can have the columns "source" and "target" too.
+_IDENTIFIER_PATTERN = re.compile(r"(?=.*[@\d/_])[!-~]+")
 SCORE_NAMES = ("score", "similarity", "similarity_score", "relatedness_score")
 # With one of these, the texts of a pair may be unrelated.
 _TARGET_NAMES = (
@@ -130,22 +139,32 @@ class TranslationReader(PairReader):
     """Two texts with one meaning, each in a sequence of its own. The targets are the second one's tokens."""
 
     def get_schema(self) -> RowSchema:
-        languages = tuple(tag.lower().replace("-", "_") for tag in self.task.languages or ())
+        languages = _list_language_columns(self.task)
         text_names = (*PAIR_NAMES, *[languages] * bool(languages), ("translation",))
         return RowSchema(("translation", *_TARGET_NAMES), text_names, ("pair-table",))
 
     def rate_row(self, values: Values) -> Fit:
-        if (variants := _list_variants(values)) is not None:
+        if (variants := self._list_variants(values)) is not None:
             if not self.task.languages:
                 return Fit.TYPICAL
             return Fit.SPECIFIC if len(self._select_texts(variants)) == 2 else Fit.MISMATCH
         if "text_pair" not in values:
             return Fit.NONE
         if values.keys().isdisjoint(_TARGET_NAMES):
-            return Fit.TYPICAL
+            is_named = not values.keys().isdisjoint(_TRANSLATION_NAMES)
+            is_judged = not values.keys().isdisjoint(_JUDGED_NAMES) or (
+                self._has_judged_pairs and not is_named
+            )
+            has_identifiers = all(
+                _IDENTIFIER_PATTERN.fullmatch(str(values[name])) for name in ("text", "text_pair")
+            )
+            return Fit.NONE if is_judged or has_identifiers else Fit.TYPICAL
         # A blank label or score leaves it open whether the texts are related.
         has_target = any(has_content(values.get(name)) for name in _TARGET_NAMES)
         return Fit.MISMATCH if has_target and has_content(values["text_pair"]) else Fit.NONE
+
+    def may_lack_target(self, values: Values) -> bool:
+        return self._has_judged_pairs and self._list_variants(values) is None
 
     def read_row(self, values: Values) -> Document | None:
         if name := next((name for name in _TARGET_NAMES if has_content(values.get(name))), None):
@@ -153,7 +172,7 @@ class TranslationReader(PairReader):
                 f"has a value in the column {name!r}, so its texts may differ in meaning; keep only the "
                 f"pairs with one meaning for task={self.task.name!r}, and remove that column"
             )
-        if (variants := _list_variants(values)) is None:
+        if (variants := self._list_variants(values)) is None:
             return Document(get_text(values), self.task_index, text_pair=get_text(values, "text_pair"))
         texts = self._select_texts(variants)
         if len(texts) < 2:
@@ -184,6 +203,30 @@ class TranslationReader(PairReader):
         first, second = sorted(map(fold_text, (passage.text, passage.text_pair)))
         return b"%d %b\n%b" % (self.task_index, first, second)
 
+    @functools.cached_property
+    def _has_judged_pairs(self) -> bool:
+        return any(task.kind in ("pair-classification", "pair-regression") for task in self.spec.tasks)
+
+    @functools.cached_property
+    def _language_columns(self) -> set[str]:
+        return {name for task in self.spec.tasks for name in _list_language_columns(task)}
+
+    def _list_variants(self, values: Values) -> list[tuple[str, str]] | None:
+        """Return the language tag and the text of each nonblank variant, if the row names languages."""
+        value = values.get("translation")
+        pairs: Iterable[tuple[str, object]] = [
+            each for each in values.items() if each[0] in self._language_columns
+        ]
+        if (mapping := convert_to_mapping(value)) is not None:
+            # A translation unit can have two variants in one language.
+            pairs = value if isinstance(value, tuple) else mapping.items()
+        elif not pairs:
+            return None
+        variants = [
+            (_normalize_tag(tag), convert_to_string(text, "translation").strip()) for tag, text in pairs
+        ]
+        return [(tag, text) for tag, text in variants if text]
+
     def _select_texts(self, variants: list[tuple[str, str]]) -> list[str]:
         """Prefer the exact language tag. Otherwise "en" and "en-US" match, but "en-GB" and "en-US" do not."""
         if not self.task.languages:
@@ -201,15 +244,8 @@ def _find_score_column(values: Values) -> str:
     return next((name for name in SCORE_NAMES if name in values), "label")
 
 
-def _list_variants(values: Values) -> list[tuple[str, str]] | None:
-    """Return the language tag and the text of each variant that is not blank."""
-    value = values.get("translation")
-    if convert_to_mapping(value) is None:
-        return None
-    # A translation unit can have two variants in one language.
-    pairs = value if isinstance(value, tuple) else cast(dict[str, object], value).items()
-    variants = [(_normalize_tag(tag), convert_to_string(text, "translation").strip()) for tag, text in pairs]
-    return [(tag, text) for tag, text in variants if text]
+def _list_language_columns(task: Task) -> tuple[str, ...]:
+    return tuple(tag.lower().replace("-", "_") for tag in task.languages or ())
 
 
 def _normalize_tag(tag: str) -> str:
