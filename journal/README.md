@@ -121,6 +121,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Measurements behind the manual](measurement-details.md) | The full tables for pay, disclosure and scoring, and the tolerances of the checks |
 | [Large models](large-models.md) | A calculation of what 100 million parameters would need |
 | [One dialect per file](one-dialect-per-file.md) | Using a CSV row only if all dialects that fit its file agree on it |
+| [Task files](task-files.md) | The task of a row, the units of offsets, TMX unit by unit, and indexing rates |
 | [Dataset index](dataset-index.md) | Positions instead of tokens, duplicates, appends, and why compressed files are copied |
 | [Exports and the dashboard](exports-and-dashboard.md) | A model class for transformers, pinned revisions, and the URL as the only selection |
 | [Warm-up and deadlines](warm-up-and-deadlines.md) | When a worker may train, limits that follow the model, and a budget for each member's delays |
