@@ -115,3 +115,66 @@ By tenth of the step, the machine had 128, 106, 246, 176, 62, 14, 7, 6, 5 and 5 
 | 01eba2b8 | The last changes to periods and requests | 2.17, 2.37, 2.48 | |
 
 Release 0.4.0 alternated with the last row, at 0.77, 0.95 and 0.95. The runs differ in length and in the host's load, so the rows do not give each change's own gain.
+
+## Four workloads at commit 35d6a593
+
+One run each of `experiments.step_timeline` together with `experiments.cpu_profile`, for 20 to 30 s on 32 Zen 3 threads that waited at most 5 s for the host. The recomputation was skipped, and all other checks passed.
+Release 0.4.0 ran the reference workload at 6.65 steps/s on the same machine.
+
+| | Reference | `internet.toml` | `protected.toml` | `protected-internet.toml` |
+| --- | --- | --- | --- | --- |
+| Steps per second | 7.75 | 4.44 | 3.85 | 2.60 |
+| Mean step, ms | 129 | 225 | 260 | 385 |
+| Limit of the cores, ms | 42 | 39 | 54 | 50 |
+| Limit of the links, ms | | 115 | | 195 |
+| Request sent: 50%, 90%, last | 17, 42, 59 | 19, 46, 62 | 76, 120, 156 | 72, 108, 142 |
+| Reply received | 74, 94, 114 | 88, 133, 191 | 156, 209, 238 | 174, 234, 366 |
+| Verdict | 95, 113, 125 | 94, 135, 192 | 170, 213, 240 | 177, 234, 367 |
+| Worker has all its verdicts | 108, 120, 125 | 152, 172, 192 | 218, 234, 240 | 275, 345, 367 |
+| Next model; committed | 128; 339 | 195; 307 | 260; 445 | 389; 541 |
+| Read p50, p99 | 22, 54 | 19, 40 | 24, 49 | 20, 50 |
+| Edit p50, p99 | 18, 66 | 15, 49 | 31, 58 | 17, 88 |
+
+The limit of the cores counts only multiplications, at the 44 GFLOP/s of a busy thread, and AES at 3 GB/s. For the reference, that is 0.54 s of visits, 0.05 s of trunk passes, [0.68 s of scorer jobs](scorer-jobs.md#problem) and 0.06 s of AES.
+Protected members need 0.60 s of visits, 0.33 s of rules, 0.31 s of probes and draws, 0.14 s of dot products and 0.34 s of AES. On links, fewer members are due in a step.
+The limit of the links is an estimate: the mean over eight steps of the slowest due member's round trip, transfers and passes, after 10 ms for the probes. It assumes periods of 2 for the cable links and round trips of 70 and 120 ms, and of 4 or 8 for the slowest.
+
+| The first 90% of the visits, mean ms | Reference | `internet.toml` | `protected.toml` | `protected-internet.toml` |
+| --- | --- | --- | --- | --- |
+| Waiting for their request | 21 | 24 | 71 | 70 |
+| On their link | 0 | 41 | 0 | 54 |
+| Computing | 5 | 4 | 9 | 11 |
+| Waiting for a core or their worker | 47 | 19 | 58 | 39 |
+| Waiting for their verdict | 20 | 5 | 11 | 2 |
+| All replicas in `fsync`, beside the step | 15 | 10 | 21 | 18 |
+
+| The last visit was last because of, % of steps | Reference | `internet.toml` | `protected.toml` | `protected-internet.toml` |
+| --- | --- | --- | --- | --- |
+| Its link | | 71 | | 58 |
+| The wait for a core, its worker or its request | 67 | 14 | 73 | 19 |
+| Its verdict, or its own passes | 20 | 1 | 16 | 4 |
+| A straggler, and a second node | 12 | 14 | 12 | 19 |
+
+| Cores | Reference | `internet.toml` | `protected.toml` | `protected-internet.toml` |
+| --- | --- | --- | --- | --- |
+| Agents, and the share of compiled passes | 9.3, 51% | 6.2, 47% | 13.5, 44% | 9.1, 41% |
+| Scorers | 7.0, 76% | 3.6, 78% | 2.0, 68% | 1.6, 65% |
+| Workers | 5.6, 16% | 3.6, 14% | 4.7, 5% | 3.0, 3% |
+| Custodian | | | 2.1, 26% | 0.9, 24% |
+| Replicas, etcd, API servers, orchestrators and the client | 2.3 | 1.8 | 2.2 | 1.8 |
+| **Idle** | **7.7** | **16.8** | **7.3** | **15.6** |
+
+**The five cores that [an earlier profile](scorer-jobs.md#the-idle-cores) could not find are idle.** `/proc/stat` and `perf` agree on that. Interrupts take 0.5 cores, which are part of the rows above, and there are 22,000 context switches per second.
+That profile trusted the count of runnable threads in `/proc/loadavg`, which exceeds 32 during 70 to 85% of a step. Since Linux 6.12, a task that has exceeded its share stays on its run queue for a while after it sleeps, which probably inflates the count.
+No [setting of the kernel's scheduler](dispatch-order.md#the-kernels-scheduler) reduced the idle time by more than one core. It lies at the end of each step, when only the workers have work left.
+
+No function outside the passes takes more than 7% of an agent or a worker. These shares come from a sampling timer in 72 members' processes on four Zen 4 cores:
+
+| Part, % of the role | Consenting node | Protected node | Worker, consenting | Worker, protected |
+| --- | --- | --- | --- | --- |
+| The visit's passes; the trunk | 53 | 18 | 20 | |
+| Rules, with decoding their probes; first and sampled checks of probes | | 20; 7 | 9 | |
+| Building the update, with its noise and mask; its dot products | | 18 | 12 | 10 |
+| Decoding weights, and rounding the gradient | 7 | 8 | 2 | |
+| TLS, sockets and framing | 21 | 17 | 24 | 43 |
+| Choosing nodes, and timers | | | 9 | 12 |
