@@ -25,6 +25,9 @@ from guildhall.errors import GuildhallError
 from guildhall.system.limits import count_available_cores, describe_error
 
 AGENT_NICENESS = 10
+# On a host with this many agents, the workers and their scorers have the agents' niceness. Steps are then
+# shorter, and the other services answer sooner. See journal/dispatch-order.md.
+MIN_AGENTS_FOR_EQUAL_NICENESS = 256
 MIN_AGENTS_PER_SHARE = 8
 
 
@@ -43,6 +46,8 @@ def spawn_service(host: HostLayout, name: str, main_module: str) -> None:
             command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file, process_group=0
         )
     write_pid_file(host.get_pid_path(name), process.pid)
+    if host.get_role(name) == "worker" and len(host.list_names("agent")) >= MIN_AGENTS_FOR_EQUAL_NICENESS:
+        os.setpriority(os.PRIO_PROCESS, process.pid, os.nice(0) + AGENT_NICENESS)
 
 
 def fork_agents(host: HostLayout, names: Sequence[str], entry_point: str) -> None:
@@ -83,7 +88,7 @@ def run_forked_agent(host: HostLayout, name: str, run_agent: Callable[[Path], No
         with host.get_log_path(name).open("ab") as log_file:
             os.dup2(log_file.fileno(), sys.stdout.fileno())
             os.dup2(log_file.fileno(), sys.stderr.fileno())
-        # A step wakes hundreds of agents at once. They must not delay the services on the same host.
+        # A step wakes hundreds of agents at once. They must not delay the ledger and the API.
         # gVisor rejects the policy.
         with contextlib.suppress(OSError):
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))

@@ -30,6 +30,8 @@ LOOPBACK_ADDRESS = "127.0.0.1"
 # The share of the disk's free space at creation that the replicas leave to the machine's other programs.
 RESERVED_DISK_SHARE = 0.1
 CORES_PER_WORKER = 3
+# A step ends with its workers' serial work, so more of them shorten it as long as each has this many members.
+MIN_CORES_PER_WORKER, MEMBERS_PER_WORKER = 2, 24
 MIN_MEMBERS_PER_CORE = 4
 # With a model that needs more for one sample, the scorers get cores in proportion. The stand-in needs 4.5e6.
 SMALL_MODEL_MULTIPLICATION_COUNT = 10**7
@@ -53,11 +55,15 @@ def create_local_host(spec: ClusterSpec, available_core_count: int, multiplicati
     member_core_count = max(2, len(spec.members) // MIN_MEMBERS_PER_CORE)
     model_factor = math.ceil(multiplication_count / SMALL_MODEL_MULTIPLICATION_COUNT)
     core_count = min(available_core_count, member_core_count * model_factor)
+    worker_count = max(
+        2,
+        math.ceil(min(core_count, member_core_count) / CORES_PER_WORKER),
+        min(core_count // MIN_CORES_PER_WORKER, len(spec.members) // MEMBERS_PER_WORKER),
+    )
     role_counts: dict[Role, int] = {
         "ledger": spec.replica_count,
         "orchestrator": spec.orchestrator_count,
-        "worker": spec.worker_count
-        or max(2, math.ceil(min(core_count, member_core_count) / CORES_PER_WORKER)),
+        "worker": spec.worker_count or worker_count,
         "api": spec.api_count,
         "custodian": spec.count_custodians(),
         "agent": 1,
