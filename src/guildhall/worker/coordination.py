@@ -5,6 +5,7 @@ It sends them the parent model, the probes and the scoring baseline, and adds th
 
 import asyncio
 import functools
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -40,8 +41,6 @@ PACKED_PROBE = "packed probe"
 BASELINE = "baseline"
 DIRECTIONS = "directions"
 SHARD_SUM = "shard sum"
-# A worker has three cores by default.
-PROBE_JOBS_PER_WORKER = 3
 
 
 class StepCounts(NamedTuple):
@@ -74,9 +73,10 @@ class HostCoordinator:
         skills = set(plan.message.host_skills)
         owners = self._exchange.assign_owners(plan.message.common_skills)
         owned_skills = [skill for skill, owner in owners.items() if owner == self._exchange.name]
-        # A protected node's rule waits for its probe while the host has little else to do.
-        job_count = PROBE_JOBS_PER_WORKER * len(self._host.worker_names) if plan.message.session_key else 1
-        job_count //= max(1, len(owned_skills) + len(skills - owners.keys()))
+        # A protected node's rule waits for its probe while the host has little else to do. More jobs than
+        # about one per worker would queue for the scorers, and each adds passes over the weights.
+        probe_count = max(1, len(owned_skills) + len(skills - owners.keys()))
+        job_count = math.ceil(len(self._host.worker_names) / probe_count) if plan.message.session_key else 1
 
         async def share_probe(skill: str) -> None:
             probe = await self._probes.obtain_probe(
