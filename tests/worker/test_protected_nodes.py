@@ -5,7 +5,7 @@ from guildhall.accounting.events import NodeDataChanged
 from guildhall.config import Disclosure
 from guildhall.formats.wire.agent_messages import Hello, InputsMissing, VisitIdentity
 from guildhall.formats.wire.step_messages import MemberState
-from guildhall.worker.visits import VISITS_PER_ORDER, SendModel
+from guildhall.worker.visits import MIN_VISITS_PER_ORDER, SendModel
 from tests.support.worker import NODE_IDS, WorkerHarness
 
 
@@ -79,14 +79,30 @@ def test_node_without_its_inputs_is_asked_once_more_and_then_replaced(protected_
 def test_model_is_sent_ahead_to_the_node_of_the_next_visit(protected_worker):
     worker, node_ids = protected_worker, set()
     member = worker.core.control.members["archive"]
-    worker.run_step(**PROTECTED_PLAN)
-    for _ in range(8 * VISITS_PER_ORDER):
+    sent_ahead = None
+    for _ in range(8 * MIN_VISITS_PER_ORDER):
+        worker.start_step(**PROTECTED_PLAN)
+        is_listed = worker.shard.list_members_to_prepare() == [member]
         [action] = worker.shard.prepare_visit(member, worker.step + 1, worker.now)
-        attempt = worker.run_step(**PROTECTED_PLAN)["archive"].attempt
-        assert action == SendModel(attempt.session)
+        attempt = worker.finish_step()["archive"].attempt
+        assert is_listed == (worker.step % MIN_VISITS_PER_ORDER == MIN_VISITS_PER_ORDER - 1)
+        assert is_listed or action == SendModel(attempt.session)
+        assert worker.step == 0 or sent_ahead == SendModel(attempt.session)
+        sent_ahead = action
         node_ids.add(attempt.node.node_id)
 
     assert node_ids == set(NODE_IDS)
+
+
+def test_member_with_a_period_is_prepared_in_the_step_before_its_visit(protected_worker):
+    worker, steps = protected_worker, []
+    for step in range(8):
+        reason = Reason.NOT_DUE if step % 4 else Reason.NONE
+        worker.start_step(**PROTECTED_PLAN, period_exponents=[2], reasons=[reason])
+        steps += [step] * len(worker.shard.list_members_to_prepare())
+        worker.finish_step()
+
+    assert steps == [3, 7]
 
 
 @pytest.mark.parametrize(("queue_seconds", "expected_delay"), [(0.0, 0.1), (0.08, 0.02)])

@@ -31,6 +31,9 @@ class VisitRequest(Struct, frozen=True):
     quota: int
     period: int
     node_order_seed: int
+    # See count_order_visits.
+    order_index: int
+    remaining_visit_count: int
     permutation_seed: int
     dropout_seed: int
     profile: ClaimedProfile

@@ -10,12 +10,10 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from guildhall.accounting.control import Member
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.skill_totals import MemberTotals, advance_member_totals
-from guildhall.formats.wire.agent_messages import VisitIdentity, VisitReply
+from guildhall.formats.wire.agent_messages import VisitReply
 from guildhall.formats.wire.step_messages import CloseStep, MemberState, ShardProgress
 from guildhall.learning.verdict import Verdict
 from guildhall.scheduling.deadlines import TAIL_DIVISOR, StepProgress, Timers, TimerSettings
@@ -23,7 +21,7 @@ from guildhall.worker.attempts import Attempt, VisitRequest
 from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import AgentSession, SessionRegistry
-from guildhall.worker.visits import NodeOrders, Visit, VisitAction, create_visit_request
+from guildhall.worker.visits import NodeOrders, Visit, VisitAction, count_order_visits, create_visit_request
 
 
 @dataclass(slots=True)
@@ -141,7 +139,7 @@ class Shard:
 
     def start_visit(self, member: Member, now: float) -> list[ShardAction]:
         self._progress.start_time = min(self._progress.start_time, now)
-        request = create_visit_request(self._plan, member)
+        request = create_visit_request(self._plan, member, self._plan.step)
         self._fallback_limiter.drain_buckets(self._plan.control, member, request.quota)
         visit = self._create_visit(request)
         self._running_visits[member.member_id] = visit
@@ -149,10 +147,18 @@ class Shard:
 
     def prepare_visit(self, member: Member, step: int, now: float) -> list[VisitAction]:
         """Send the parent model to the node that member's visit is likely to use in step."""
-        request = create_visit_request(self._plan, member)
-        identity = VisitIdentity(request.identity.epoch, step)
-        visit = self._create_visit(replace(request, identity=identity))
+        visit = self._create_visit(create_visit_request(self._plan, member, step))
         return visit.prepare_node(now, starts_soon=step == self._plan.step)
+
+    def list_members_to_prepare(self) -> list[Member]:
+        """Return the members whose visit in the next step follows a step without one, or a change of node."""
+        plan, members = self._plan, (decision.member for decision in self._decisions.values())
+        return [
+            member
+            for member in members
+            if (plan.message.reasons[member.index] or not count_order_visits(plan, member, plan.step)[1])
+            and plan.expects_next_visit(member)
+        ]
 
     def restart_deadline(self, now: float) -> None:
         """Call this when a probe arrives, because the visits that awaited it start only now."""

@@ -1,7 +1,7 @@
 """Sends protected nodes the parent model and the requests of one step."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence, Set
+from collections.abc import Callable, Iterable, Set
 from typing import cast
 
 from msgspec.structs import replace
@@ -55,12 +55,6 @@ class ShareRequests:
 
     def has_probes(self, member: Member) -> bool:
         return all(self._probes[skill].done() for skill in self._skills[member.index])
-
-    async def wait_for_probes(self, members: Sequence[Member]) -> None:
-        """Return once one of members has all its probes."""
-        while not any(map(self.has_probes, members)):
-            pending_probes = [probe for probe in self._probes.values() if not probe.done()]
-            await asyncio.wait(pending_probes, return_when=asyncio.FIRST_COMPLETED)
 
     def send_request(self, attempt: ShareAttempt, skill_totals: MemberTotals) -> None:
         request, session = attempt.request, attempt.session

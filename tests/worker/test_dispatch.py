@@ -1,0 +1,68 @@
+import math
+
+import pytest
+
+from guildhall.worker.dispatch import Dispatcher, PrepareVisit, StartVisit, Wait
+from guildhall.worker.visits import count_visits_per_order
+from tests.support.worker import create_control
+
+CABLE, OTHER_CABLE, FIBER = MEMBERS = list(create_control(["a", "b", "c"]).members.values())
+
+
+def create_dispatcher(round_trips, members_without_probes):
+    return Dispatcher(MEMBERS, dict(enumerate(round_trips)), lambda each: each not in members_without_probes)
+
+
+def take_actions(dispatcher, elapsed_seconds):
+    """Return the type and the field of each action, up to the first Wait. Tuples alone would be equal."""
+    actions = []
+    while action := dispatcher.choose_action(elapsed_seconds):
+        actions.append((type(action), action[0]))
+        if isinstance(action, Wait):
+            break
+    return actions
+
+
+def test_faster_members_yield_until_the_slowest_has_its_probes():
+    blocked = [CABLE]
+    dispatcher = create_dispatcher([0.36, 0.36, 0.06], blocked)
+    assert take_actions(dispatcher, 0.0) == [
+        (PrepareVisit, CABLE),
+        (StartVisit, OTHER_CABLE),
+        (Wait, pytest.approx(0.1)),
+    ]
+    blocked.clear()
+    dispatcher.handle_probe()
+    assert take_actions(dispatcher, 0.02) == [(StartVisit, CABLE), (StartVisit, FIBER)]
+
+
+def test_slow_probe_delays_another_member_by_less_than_its_slack():
+    dispatcher = create_dispatcher([0.36, 0.36, 0.06], [CABLE])
+    take_actions(dispatcher, 0.0)
+    dispatcher.handle_probe()
+    assert take_actions(dispatcher, 0.1) == [(StartVisit, FIBER), (Wait, None)]
+
+
+@pytest.mark.parametrize("round_trips", [[0.002, 0.001, 0.001], [math.inf, 0.1, 0.0], [0.3, math.inf, 0.3]])
+def test_no_member_yields_without_a_known_slack(round_trips):
+    assert take_actions(create_dispatcher(round_trips, [CABLE]), 0.0) == [
+        (PrepareVisit, CABLE),
+        (StartVisit, OTHER_CABLE),
+        (StartVisit, FIBER),
+        (Wait, None),
+    ]
+
+
+def test_members_keep_their_order_when_their_probes_arrive():
+    blocked = list(MEMBERS)
+    dispatcher = create_dispatcher([0.0] * 3, blocked)
+    take_actions(dispatcher, 0.0)
+    blocked.remove(CABLE)
+    blocked.remove(FIBER)
+    dispatcher.handle_probe()
+    assert take_actions(dispatcher, 0.0) == [(StartVisit, CABLE), (StartVisit, FIBER), (Wait, None)]
+
+
+def test_large_cooperative_changes_nodes_less_often():
+    counts = [count_visits_per_order(member_count) for member_count in (1, 127, 128, 400, 511, 6000)]
+    assert counts == [16, 16, 32, 64, 64, 256]
