@@ -41,11 +41,12 @@ class PeerNetwork:
     ) -> None:
         self.unreachable_names: set[str] = set()
         self.name = name
+        self.congestion_detector = CongestionDetector(topology.failure_timeout_seconds)
         self.channel = Channel(
             PEER_PROTOCOL,
             msgspec.msgpack.Decoder(PeerMessage),
             topology.failure_timeout_seconds,
-            congestion_detector=CongestionDetector(topology.failure_timeout_seconds),
+            congestion_detector=self.congestion_detector,
         )
         self._endpoints = {endpoint.name: endpoint for endpoint in topology.workers}
         self._context = context

@@ -60,12 +60,12 @@ class WorkerConnections:
         self.slow_peers = SlowPeerDetector(config.topology.round_trip_seconds)
         self.listener: WorkerListener | None = None
         self._context = create_tls_context(config.tls, is_server=False)
-        self._congestion_detector = CongestionDetector(self._timeout_seconds)
+        self.congestion_detector = CongestionDetector(self._timeout_seconds)
         self._channel = Channel(
             ORCHESTRATOR_PROTOCOL,
             msgspec.msgpack.Decoder(WorkerMessage),
             self._timeout_seconds,
-            congestion_detector=self._congestion_detector,
+            congestion_detector=self.congestion_detector,
         )
         self._connections: dict[str, Connection] = {}
         # Of those, the ones that are not in pool.
@@ -113,7 +113,7 @@ class WorkerConnections:
                 self.router.update_workers(workers)
                 self.slow_peers.hosts = {endpoint.name: endpoint.host for endpoint in workers}
                 # Training without a minority of congested workers is faster than waiting for them.
-                self._congestion_detector.min_peer_count = len(workers) // 2 + 1
+                self.congestion_detector.min_peer_count = len(workers) // 2 + 1
                 for endpoint in workers:
                     tasks[endpoint] = tasks.get(endpoint) or group.create_task(
                         self._maintain_connection(endpoint)

@@ -12,6 +12,9 @@ from guildhall.transport.slow_peers import Hold, SlowPeerDetector
 # An orchestrator that has yielded or reaches no worker waits this many failure timeouts before it takes
 # over, so that a better connected one is first.
 IMPAIRED_TIMEOUT_FACTOR = 3
+# For a leader that has not committed since a failure. Two orchestrators would otherwise depose each other for
+# as long as starting an epoch stalls them. Below IMPAIRED_TIMEOUT_FACTOR, so that a standby is still first.
+RECOVERING_TIMEOUT_FACTOR = 2.5
 # A leader that most workers have lost is replaced once its heartbeat is this many failure timeouts old. Their
 # own timeouts do not wait for an etcd election, and end at once if the leader's process has exited.
 LOST_TIMEOUT_FACTOR = 0.5
@@ -61,7 +64,8 @@ class Election:
         is_impaired = not has_workers or leader.epoch == self._yielded_epoch
         if leader.name is None or (leader.name == self._name and not is_impaired):
             return True
-        factor = IMPAIRED_TIMEOUT_FACTOR if is_impaired else LOST_TIMEOUT_FACTOR if is_lost else 1
+        factor: float = RECOVERING_TIMEOUT_FACTOR if leader.status.is_recovering else 1
+        factor = IMPAIRED_TIMEOUT_FACTOR if is_impaired else LOST_TIMEOUT_FACTOR if is_lost else factor
         timeout_seconds = factor * self._failure_timeout_seconds
         return request_time >= max(self._first_observation_time + timeout_seconds, self._grace_deadline)
 

@@ -198,6 +198,7 @@ class EpochRunner:
                 pipeline.abort_steps(head.model_version, f"the steps cannot be stored: {error}")
             else:
                 pipeline.record_commit(group, committed)
+                self._connections.congestion_detector.end_recovery()
                 COMMITTED_STEPS.inc(len(group))
             self._wake_tasks()
 

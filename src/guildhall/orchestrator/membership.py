@@ -91,7 +91,7 @@ class Membership:
     def initialize_workers(self, names: Sequence[str]) -> list[Send]:
         """Return the first messages of this epoch for workers that need the whole control state."""
         sends = [Send(tuple(names), StartEpoch(self.epoch, self.control))]
-        return [*sends, Send(tuple(names), UpdateRoutes(self.routes))] if self.routes else sends
+        return [*sends, Send(tuple(names), UpdateRoutes.encode_routes(self.routes))] if self.routes else sends
 
     def start_training(self, head: Head, head_epoch: int) -> Send:
         """Fix the workers of the epoch as those of shards."""
@@ -126,7 +126,7 @@ class Membership:
                 self._assign_shards(names, routes, now)
         if self.routes is previous_routes or self.routes == previous_routes:
             return []
-        return [Send(tuple(self.pool.connected_names), UpdateRoutes(self.routes))]
+        return [Send(tuple(self.pool.connected_names), UpdateRoutes.encode_routes(self.routes))]
 
     def can_start_step(self, now: float) -> bool:
         has_warm_worker = bool(self._readiness and self._warm_names)

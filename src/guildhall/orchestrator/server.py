@@ -60,7 +60,10 @@ class Orchestrator:
         self._pool = self._components.connections.pool
         self._slow_peers = self._components.connections.slow_peers
         self._impairment_detector = ImpairmentDetector(self._timeout_seconds, self._slow_peers)
+        self._congestion_detector = connections.congestion_detector
         self._runner: EpochRunner | None = None
+        # The epoch that would only add workers to the previous one, and so follow no failure.
+        self._planned_epoch: int | None = None
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -114,6 +117,8 @@ class Orchestrator:
 
     async def _lead_epoch(self, epoch: int, head: Head) -> None:
         had_workers = bool(self._pool.connected_names)
+        if epoch != self._planned_epoch:
+            self._congestion_detector.start_recovery(asyncio.get_running_loop().time())
         try:
             async with asyncio.TaskGroup() as group:
                 heartbeats = group.create_task(self._send_heartbeats(epoch))
@@ -121,6 +126,8 @@ class Orchestrator:
                 self._runner = EpochRunner(epoch, committed, self._components)
                 await self._runner.run_steps()
                 heartbeats.cancel()
+                if self._runner.membership.needs_other_workers and not self._runner.membership.failed_names:
+                    self._planned_epoch = epoch + 1
         # Retention removes the state at head only after a later leader has committed more steps.
         except* (FencedError, ExpiredError):
             logger.warning("epoch=%d was superseded", epoch)
@@ -130,6 +137,7 @@ class Orchestrator:
                 self._election.record_yield(epoch)
         finally:
             self._runner = None
+            self._congestion_detector.end_recovery()
             self._slow_peers.step_rate.end_epoch()
             STOPPED_MEMBERS.set(0)
             STOPPED_TASKS.set(0)
@@ -162,6 +170,7 @@ class Orchestrator:
 
     def _get_status(self, now: float) -> LeaderStatus:
         pause_reason = self._runner.get_pause_reason(now) if self._runner else None
+        pause_reason = self._components.writer.pause_reason or pause_reason
         stopped_count, stopped_tasks = 0, tuple[str, ...]()
         if committed := self._runner and self._runner.committed:
             progress, version = committed.progress, committed.head.model_version
@@ -174,13 +183,13 @@ class Orchestrator:
             slow_workers=tuple(sorted(self._slow_peers.slow_names)),
             delay_seconds=self._slow_peers.get_own_delay(),
             warming_workers=self._list_warming_workers(now),
+            # A leader that cannot train may be about to yield, and its standby must then not wait longer.
+            is_recovering=self._congestion_detector.is_recovering(now) and not pause_reason,
             agent_count=self._pool.count_agents(),
             ready_member_count=len(
                 frozenset[str]().union(*(status.ready_member_ids for status in self._pool.statuses.values()))
             ),
-            pause_reason=self._components.writer.pause_reason
-            or pause_reason
-            or self._pool.get_repeated_failure(),
+            pause_reason=pause_reason or self._pool.get_repeated_failure(),
             warm_up=self._runner.get_warm_up() if self._runner else self._get_initial_warm_up(),
             small_group_count=self._pool.small_group_count,
         )

@@ -25,7 +25,6 @@ from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.scoring.assets import preload_assets
 from guildhall.scoring.service import ScoringService
 from guildhall.system.computation_runner import ComputationRunner
-from guildhall.transport.congestion import CongestionDetector
 from guildhall.transport.connection import Channel, Connection, ProtocolError, serve_connections
 from guildhall.transport.tls import create_tls_context
 from guildhall.worker.actions import Reject, Send
@@ -89,6 +88,7 @@ class WorkerServer:
             runner=self.runner,
             custodians=CustodianLinks(config, self._handle_custodian_change),
         )
+        self._congestion_detector = self._components.peers.congestion_detector
         self._trainer: EpochTrainer | None = None
         self._loading: asyncio.Task[None] | None = None
         self._orchestrators: list[Connection] = []
@@ -112,7 +112,7 @@ class WorkerServer:
                 ORCHESTRATOR_PROTOCOL,
                 msgspec.msgpack.Decoder(step_messages.OrchestratorMessage),
                 config.topology.failure_timeout_seconds,
-                congestion_detector=CongestionDetector(config.topology.failure_timeout_seconds),
+                congestion_detector=self._congestion_detector,
             ),
         }
         context = self._certificates.create_server_context()
@@ -228,8 +228,8 @@ class WorkerServer:
         match message:
             case step_messages.UpdateControl(events):
                 self._perform_actions(core.update_control(events, self._list_planned_member_ids()))
-            case step_messages.UpdateRoutes(routes):
-                self._perform_actions(self._admission.update_routes(routes))
+            case step_messages.UpdateRoutes():
+                self._perform_actions(self._admission.update_routes(message.decode_routes()))
             case step_messages.StartTraining():
                 core.trained_epoch = core.epoch
                 self._trainer = self._trainer or EpochTrainer(
@@ -244,6 +244,8 @@ class WorkerServer:
             case _ if self._trainer:
                 if isinstance(message, step_messages.StartStep):
                     self._raise_agent_limits(max(message.quotas.values(), default=1))
+                    if message.committed_version > self._trainer.first_step:
+                        self._congestion_detector.end_recovery()
                 self._trainer.handle_message(message, core.control)
 
     def _start_epoch(self, connection: Connection, message: step_messages.StartEpoch) -> None:
@@ -260,6 +262,8 @@ class WorkerServer:
             return
         actions = self._core.start_epoch(connection, message.epoch, control)
         self._stop_training()
+        # In every epoch, because the orchestrators detect the failure of a machine by themselves.
+        self._congestion_detector.start_recovery(time.monotonic())
         if previous_link not in (None, connection):
             cast(Connection, previous_link).close("superseded by another connection")
         self._perform_actions(actions)

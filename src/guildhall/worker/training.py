@@ -85,6 +85,7 @@ class EpochTrainer:
         send_to_leader: Callable[[messages.Message], None],
     ) -> None:
         self.shard = Shard(components.sessions, components.timer_settings, components.fallback_limiter)
+        self.first_step = start.head.model_version
         self._epoch = epoch
         self._components = components
         self._send_to_leader = send_to_leader

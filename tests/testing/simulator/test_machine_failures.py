@@ -77,3 +77,23 @@ def test_failure_costs_two_seconds_and_one_step_but_no_visit_and_no_model(machin
     for record in records[first_step:]:
         assert Status.SKIPPED not in decode_entries(record.entries)["status"]
     assert not [packet.destination for packet in packets if SNAPSHOT_TAG in packet.data]
+
+
+@pytest.mark.parametrize("machine", ["leader", "workers"])
+def test_stall_in_the_first_step_after_a_failure_causes_no_further_epoch(machine):
+    with simulate_cluster(Scheduler(seed=0), SHAPE) as cluster:
+        cluster.has_random_failures = False
+        records, scheduler, packets = cluster.checker.records, cluster.scheduler, []
+        assert scheduler.run_until(lambda: len(records) >= 6, 30)
+        epoch, names = records[-1].epoch, list_processes(cluster, machine)[:1]
+        cluster.network.on_packet = packets.append
+        cluster.processes["custodian-0"].kill_process()
+        assert scheduler.run_until(lambda: any(b"StartTraining" in each.data for each in packets), 30, 0.01)
+
+        pause_processes(cluster, names)
+        scheduler.advance_time(2)
+        cluster.processes[names[0]].resume_process()
+        step_count = len(records)
+        assert scheduler.run_until(lambda: len(records) >= step_count + 3, 30)
+
+    assert records[-1].epoch == epoch + 1

@@ -5,6 +5,9 @@ StartEpoch, StartTraining and AssignMembers, and then for each step StartStep, S
 StoreSteps and StoreResult. The failure of any worker in StartTraining ends the epoch.
 """
 
+from typing import Self
+
+import zstandard
 from msgspec import Struct, msgpack
 
 from guildhall.accounting.control import ControlState
@@ -85,7 +88,15 @@ class UpdateControl(Message, frozen=True):
 class UpdateRoutes(Message, frozen=True):
     """Names, for every enrolled member, the workers to which its agents must stay connected."""
 
-    routes: dict[str, tuple[str, ...]]
+    # Compressed, because every worker receives all of them in every epoch.
+    data: bytes
+
+    @classmethod
+    def encode_routes(cls, routes: dict[str, tuple[str, ...]]) -> Self:
+        return cls(zstandard.compress(msgpack.encode(routes)))
+
+    def decode_routes(self) -> dict[str, tuple[str, ...]]:
+        return msgpack.decode(zstandard.decompress(self.data), type=dict[str, tuple[str, ...]])
 
 
 class StartTraining(Message, frozen=True):

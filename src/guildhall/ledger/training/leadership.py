@@ -52,6 +52,8 @@ class LeaderStatus(Struct, frozen=True):
     delay_seconds: float = 0.0
     # The live workers that do not train yet, although others do.
     warming_workers: tuple[str, ...] = ()
+    # See CongestionDetector.
+    is_recovering: bool = False
 
     def is_worker_ready(self, name: str) -> bool:
         return name in self.live_workers and name not in self.warming_workers
