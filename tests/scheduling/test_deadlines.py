@@ -185,8 +185,8 @@ def test_stopped_node_on_a_slow_link_is_hedged_before_its_reply_is_due():
 
 def test_step_closes_after_the_grace_period_only_without_less_than_one_percent_of_its_visits():
     assert [StepCloser().can_close_step(0, 376, count) for count in (1, 3, 4)] == [True, True, False]
-    closer, counts = StepCloser(), [(0, 3), (2, 1), (2, 1), (3, 3), (4, 1), (4, 0)]
-    expected = [True, False, False, True, False, False]
+    closer, counts = StepCloser(), [(0, 3), (2, 1), (3, 4), (3, 3)]
+    expected = [True, False, False, True]
     assert [closer.can_close_step(step, 376, count) for step, count in counts] == expected
     assert compute_grace_fraction(100) == 0
 

@@ -190,13 +190,10 @@ class StepCloser:
     def __init__(self) -> None:
         # By step, the visits without which it closed.
         self._counts: dict[int, int] = {}
-        # The latest step that lacked too many. Its silence timeouts outlast the pauses of earlier steps.
-        self._waiting_step = -1
 
     def can_close_step(self, step: int, completed_count: int, overdue_count: int) -> bool:
-        earlier_steps = range(max(step - COUNTED_STEP_COUNT, self._waiting_step + 1), step)
-        self._counts = {key: self._counts.get(key, 0) for key in earlier_steps}
+        self._counts = {key: self._counts.get(key, 0) for key in range(step - COUNTED_STEP_COUNT, step)}
         if (overdue_count + sum(self._counts.values())) * VISITS_PER_OVERDUE_VISIT > completed_count:
-            self._waiting_step = step
+            return False
         self._counts[step] = overdue_count
-        return step != self._waiting_step
+        return True
