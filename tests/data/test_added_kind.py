@@ -11,7 +11,7 @@ from guildhall.accounting.manifest import Task
 from guildhall.data.examples import encode_examples, read_examples
 from guildhall.data.kinds import KINDS
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.label_products import list_head_parameters
+from guildhall.learning.label_products import list_head_tensors
 from guildhall.learning.traversal import run_visit
 from guildhall.models.factory import build_model
 from guildhall.models.prediction import measure_metrics
@@ -41,4 +41,4 @@ def test_kind_of_the_manual_reads_a_file_trains_and_is_evaluated(tmp_path, ordin
 
     assert measure_metrics(model, weights, examples)["triage"]["mean_absolute_error"] == 0
     assert LossEvaluator(model, batch).compute_loss(weights) < 0.5
-    assert len(list_head_parameters(model)[0])
+    assert len(list_head_tensors(model)[0])

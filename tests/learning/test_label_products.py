@@ -7,6 +7,7 @@ from guildhall.accounting.noise_floor import compute_deviation, compute_weight
 from guildhall.accounting.standings import UNIT
 from guildhall.data.examples import Example, encode_examples
 from guildhall.data.synthetic import create_validation_set
+from guildhall.formats.weights import split_weights
 from guildhall.learning import label_products as labels
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.traversal import run_visit
@@ -109,5 +110,7 @@ def test_direction_has_each_head_in_proportion_to_its_factor():
     direction = labels.compute_label_direction(
         model, model.initial_weights, scale, *RATES[1:], (0, 3, 0, 0, 0, 4)
     )
-    norms = [np.linalg.norm(direction[indexes]) for indexes in labels.list_head_parameters(model)]
+    norms = [np.linalg.norm(direction[np.r_[(0, *head)]]) for head in labels.list_head_tensors(model)]
     assert norms / np.linalg.norm(direction) == pytest.approx([0, 0.6, 0, 0, 0, 0.8, 0], abs=1e-6)
+    parts = split_weights(direction, model.parameter_shapes)
+    assert not any(part.any() for name, part in parts.items() if name.endswith("bias"))

@@ -147,6 +147,6 @@ def test_constant_that_is_zero_in_float32_is_refused(name):
 
 
 def test_each_part_of_the_first_second_moment_has_its_own_mean():
-    second_moment = create_second_moment(np.float32([0, 2, 100, 100]), part_start=2)
+    second_moment = create_second_moment(np.float32([0, 2, 100, 100, 0]), part_starts=[2, 4])
 
-    assert second_moment.tolist() == [2, 6, 20000, 20000]
+    assert second_moment.tolist() == [2, 6, 20000, 20000, np.float32(4000.8)]

@@ -56,9 +56,9 @@ class CentralizedBaseline:
 
 
 class CentralizedOptimizer:
-    def __init__(self, policy, validation_gradient, encoder_size=0):
+    def __init__(self, policy, validation_gradient, head_shapes=None):
         self._policy = policy
-        self.second_moment = create_second_moment(validation_gradient, encoder_size)
+        self.second_moment = create_second_moment(validation_gradient, head_shapes)
 
     def compute_update(self, step, gradient, sample_count, batch_size, floor_count=0):
         return self._create_step(step).compute_update(gradient, sample_count, batch_size, 0, floor_count)

@@ -98,8 +98,10 @@ class RecordedRun:
 
     def create_optimizer(self):
         gradient = self.reference.sum_gradients(self.weights[0], self.held_out_set)
-        encoder_size = self.reference._encoder_size if self.spec.model.has_task_heads else 0
-        return CentralizedOptimizer(self.spec.policy, gradient / len(self.held_out_set), encoder_size)
+        head_shapes = (
+            build_model(self.spec.model).parameter_shapes if self.spec.model.has_task_heads else None
+        )
+        return CentralizedOptimizer(self.spec.policy, gradient / len(self.held_out_set), head_shapes)
 
     def verify_steps(self, selected_steps=None):
         """Recompute the updates serially, and assert every path, verdict, score and model version."""

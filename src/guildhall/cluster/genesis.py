@@ -64,7 +64,7 @@ def create_genesis(
     loss, gradient = LossEvaluator(model, held_out_set or validation).compute_gradient_eagerly(
         model.initial_weights
     )
-    second_moment = create_second_moment(gradient, model.moment_part_start)
+    second_moment = create_second_moment(gradient, model.moment_part_starts)
     payload = create_genesis_payload(changes, model.initial_weights, second_moment, loss, time.time())
     assets = [encode_batch(batch) for batch in (validation, *held_out_sets, *probes)]
     return Genesis(payload=payload, assets=assets)

@@ -93,7 +93,7 @@ class ModelChange:
             return NextModel(
                 changes=plan.changes,
                 weights=plan.weights,
-                second_moment=create_second_moment(gradient, self._model.moment_part_start),
+                second_moment=create_second_moment(gradient, self._model.moment_part_starts),
                 validation_loss=loss,
             )
 

@@ -6,6 +6,7 @@ See journal/label-test.md.
 """
 
 import functools
+import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import replace
@@ -19,7 +20,7 @@ from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
 from guildhall.accounting.noise_floor import compute_deviation, compute_weight
 from guildhall.accounting.standings import UNIT, LabelControls
 from guildhall.backends.vector_kernels import Array, Block, Input, Output, define_kernel
-from guildhall.data.batch import Batch, Indexes, count_labels
+from guildhall.data.batch import Batch, count_labels
 from guildhall.data.hashing import derive_seed
 from guildhall.data.kinds import get_kind
 from guildhall.data.synthetic import create_probe
@@ -67,8 +68,11 @@ def compute_label_direction(
     direction, mask = np.empty_like(weights), select_label_parameters(model)
     if model.spec.has_task_heads:
         mask = np.zeros_like(weights)
-        for indexes, factor in zip(list_head_parameters(model), head_factors, strict=False):
-            mask[indexes] = factor / (compute_norm(weights[indexes] / scale[indexes]) or 1)
+        for tensors, factor in zip(list_head_tensors(model), head_factors, strict=False):
+            # Growing any one of them raises the confidence about equally, so this mix has the least noise.
+            squares = np.square([compute_norm(weights[each] / scale[each]) or math.inf for each in tensors])
+            for tensor, square in zip(tensors, squares, strict=True):
+                mask[tensor] = factor / square / (math.sqrt((1 / squares).sum()) or 1)
     (squared_norm,) = _write_direction(direction, weights, mask, scale)
     deviation = compute_deviation(learning_rate, batch_size, compute_weight(1))
     direction *= np.float32(-UNIT / deviation / (math.sqrt(squared_norm) or 1))
@@ -88,10 +92,20 @@ def select_label_parameters(model: FlatModel) -> Vector:
 
 
 @functools.cache
-def list_head_parameters(model: FlatModel) -> list[Indexes]:
-    """Return, for each task, the indexes of those label parameters that no other task trains."""
+def list_head_tensors(model: FlatModel) -> list[list[slice]]:
+    """Return, for each task, the label parameters that no other task trains: its matrices, if it has any.
+
+    A bias that holds the labels' frequencies is large, and shows nothing about shuffled labels.
+    """
     flags = np.array([_find_trained_tensors(model, index) for index in range(len(model.spec.tasks))])
-    return [np.flatnonzero(each * (flags.sum(0) == 1) * select_label_parameters(model)) for each in flags]
+    flags &= (flags.sum(0) == 1) & (select_label_parameters(model) > 0)
+    shapes = model.parameter_shapes.values()
+    ranges = itertools.pairwise(itertools.accumulate(map(math.prod, shapes), initial=0))
+    ranks = {bounds: len(shape) for bounds, shape in zip(ranges, shapes, strict=True)}
+    heads = ([bounds for bounds in ranks if is_own[bounds[0]]] for is_own in flags)
+    return [
+        [slice(*bounds) for bounds in [each for each in head if ranks[each] > 1] or head] for head in heads
+    ]
 
 
 def _find_trained_tensors(model: FlatModel, task_index: int) -> NDArray[np.bool_]:
@@ -137,7 +151,7 @@ def _choose_task_rows(model: FlatModel, pool: Batch, generator: np.random.Genera
     candidates = generator.permutation(np.unique(generator.integers(len(pool), size=CANDIDATE_COUNT)))
     tasks = pool.tasks[candidates]
     counts = np.bincount(tasks, minlength=len(model.spec.tasks))
-    has_head = np.array([len(indexes) > 0 for indexes in list_head_parameters(model)])
+    has_head = np.array(list(map(bool, list_head_tensors(model))))
     if not len(task_indexes := np.flatnonzero(has_head & (counts >= CONTROL_SAMPLE_COUNT))):
         return pool[:0]
     return pool[np.resize(candidates[tasks == generator.choice(task_indexes)], 2 * CONTROL_SAMPLE_COUNT)]

@@ -7,6 +7,7 @@ import dataclasses
 import functools
 import itertools
 import math
+import re
 import threading
 from collections.abc import Callable, Sequence
 
@@ -54,8 +55,8 @@ class FlatModel:
         # "encoder." sorts before "trunk.", so the encoder's parameters are a prefix of the flat vector.
         self.encoder_parameter_count = self.encoder.prefix_length
         # The argument of create_second_moment. A linear head's gradient is 30 times the adapters', which
-        # would hardly learn with one mean for both; see journal/task-heads.md.
-        self.moment_part_start = self.encoder_parameter_count if spec.has_task_heads else 0
+        # would hardly learn with one mean for both, as would other heads; see journal/task-heads.md.
+        self.moment_part_starts = self._list_head_starts() if spec.has_task_heads else []
         self.has_tied_parameters = self.trunk.uses_parameter_of(self.encoder)
         self.digest = compute_model_digest(module, spec)
 
@@ -146,6 +147,14 @@ class FlatModel:
         if self.spec.has_task_heads:
             return logits
         return logits[:, torch.from_numpy(~self._is_other_task[task_index])]
+
+    def _list_head_starts(self) -> list[int]:
+        """A trunk that is not a TaskHeads counts as one head."""
+        heads = [re.match(r"trunk\.heads\.\d+|trunk|", name) for name in self.parameter_shapes]
+        pairs = itertools.pairwise(head and head[0] for head in heads)
+        return [
+            end for end, (first, second) in zip(self._parameter_ends, pairs, strict=False) if first != second
+        ]
 
     def _get_parts(self, dtype: torch.dtype) -> tuple["_Part", "_Part"]:
         return self._float64_parts if dtype == torch.float64 else (self.encoder, self.trunk)

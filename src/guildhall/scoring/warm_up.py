@@ -4,7 +4,7 @@ from guildhall.backends.selection import get_backend
 from guildhall.backends.vector_kernels import compile_defined_kernels
 from guildhall.data.synthetic import create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.label_products import list_head_parameters, needs_visit_pass, select_label_parameters
+from guildhall.learning.label_products import list_head_tensors, needs_visit_pass, select_label_parameters
 from guildhall.learning.skill_baseline import evaluate_probe
 from guildhall.learning.step_scoring import evaluate_part
 from guildhall.learning.traversal import sketch_validation_samples
@@ -26,7 +26,7 @@ def warm_up_model(model: FlatModel) -> None:
         backend.prepare_visit()
     select_label_parameters(model)
     if model.spec.has_task_heads:
-        list_head_parameters(model)
+        list_head_tensors(model)
     samples = create_validation_set(model.spec, 0, SAMPLE_COUNT)
     weights = model.initial_weights.copy()
     evaluate_probe(LossEvaluator(model, samples), weights)

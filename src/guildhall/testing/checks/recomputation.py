@@ -168,9 +168,8 @@ class Recomputation:
     def _create_second_moment(self, weights: Vector64) -> Vector64:
         batch = read_held_out_samples(self._ledger, model_version=0)
         manifest = self._ledger.creation.manifest
-        shapes = (shape for name, shape in manifest.parameter_shapes.items() if name.startswith("encoder."))
-        encoder_size = int(sum(map(np.prod, shapes))) if manifest.model.has_task_heads else 0
-        return create_second_moment(self._create_baseline(weights, batch).gradient, encoder_size)
+        head_shapes = manifest.parameter_shapes if manifest.model.has_task_heads else None
+        return create_second_moment(self._create_baseline(weights, batch).gradient, head_shapes)
 
     def _advance_second_moment(self, step: int, second_moment: Vector64, change: Vector64) -> Vector64:
         ledger, record, policy = self._ledger, self._ledger.steps[step], self._ledger.policies[step]

@@ -55,10 +55,20 @@ def compute_learning_rate(policy: TrainingPolicy, step: int) -> float:
     return policy.learning_rate / divisor
 
 
-def create_second_moment(held_out_gradient: Vector64, encoder_size: int = 0) -> Vector64:
-    """encoder_size is 0 unless the model has task heads."""
-    parts = held_out_gradient[:encoder_size] ** 2, held_out_gradient[encoder_size:] ** 2
-    return np.concatenate([squares + squares.mean() for squares in parts if len(squares)])
+def create_second_moment(
+    held_out_gradient: Vector64, head_shapes: Mapping[str, tuple[int, ...]] | None = None
+) -> Vector64:
+    """head_shapes are the parameter shapes of a model with task heads, whose parts have their own means."""
+    squares = held_out_gradient**2
+    if not head_shapes:
+        return np.asarray(squares + squares.mean())
+    names = sorted(head_shapes)
+    parts = [".".join(name.split(".")[: 3 if name.startswith("trunk.heads.") else 1]) for name in names]
+    owners = np.repeat(
+        np.unique(parts, return_inverse=True)[1], [math.prod(head_shapes[name]) for name in names]
+    )
+    means = np.bincount(owners, squares) / np.bincount(owners)
+    return np.asarray(squares + np.where(means > 0, means, squares.mean())[owners])
 
 
 class OptimizerStep:
