@@ -116,7 +116,9 @@ def create_cooperative(
     return Cooperative(
         model=model,
         control=apply_events(None, (events.Event(*each) for each in enumerate(changes, 1))),
-        checkpoint=Checkpoint(create_second_moment(gradient, model.moment_part_starts), np.zeros(0, np.int64)),
+        checkpoint=Checkpoint(
+            create_second_moment(gradient, model.moment_part_starts), np.zeros(0, np.int64)
+        ),
         validation=LossEvaluator(model, pool),
         skills={},
         agents=agents,

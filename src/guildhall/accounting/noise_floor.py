@@ -44,6 +44,7 @@ _COMMON_KINDS = {"classification", "multi-label", "pair-regression", "pair-embed
 _MEASURED_KINDS = {
     "standin": _COMMON_KINDS | {"masked-language-model", "causal-language-model"},
     MINILM_NAME: _COMMON_KINDS | {"token-tagging", "pair-classification"},
+    "distilbert/distilbert-base-uncased": {"masked-language-model"},
     "EleutherAI/pythia-14m": {"causal-language-model"},
 }
 
