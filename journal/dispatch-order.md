@@ -31,3 +31,61 @@ We guessed that the kernel leaves cores idle while agents queue on others, or th
 
 The host was busy during the reference run. **Both guesses were wrong.** Workers that never wait are no faster, because they then use a fifth more CPU time: they wake for each reply, and run while both threads of their core are busy.
 With 20 workers instead of 11, a quiet run had 8.45 steps/s and 5.1 idle cores, where a quiet run with 11 had 7.75.
+
+Equal niceness was the exception, and a second set of runs confirmed it. With agents at niceness 0, they delay the API servers, so the workers and scorers moved to the agents' niceness instead.
+
+| Steps/s, and read p99 in ms | Agents at 10 | Agents at 0 | **Agents, workers and scorers at 10** |
+| --- | --- | --- | --- |
+| `protected-internet.toml` | 2.72, 44 | 3.19, 54 | 3.08, 37 |
+| `protected.toml` | 4.36, 44 | 4.30, 75 | 4.42, 38 |
+| `internet.toml` | 4.62, 39 | 4.86, 45 | 5.08, 34 |
+| Reference, with 16 workers | 8.42, 50 | 9.11, 63 | 8.92, 43 |
+
+The last column differs from its row in one more setting on links: one job per probe in the first row, and the pacing below in the third.
+Our explanation is untested: a task of low weight that shares a core with a busy scorer or worker waits about 30 ms for each time slice, and one such visit ends the step.
+The launcher applies this only on a host with at least 256 agents, and a local cluster gets a worker per 24 members, up to one per two cores. **Neither helps a deployment whose nodes have their own machines.**
+
+## The order of requests
+
+All rows ran with 11 workers and agents at niceness 10.
+
+| Variant | `protected-internet.toml` | `protected.toml` | `internet.toml` | Reference | Kept |
+| --- | --- | --- | --- | --- | --- |
+| Each member as soon as it has its probes, and otherwise its model | 2.69 | 4.17 | 4.88 | 7.03 | |
+| Members with rules first | | | 4.62 | 7.13 | No |
+| **A member yields to a slower one that lacks a probe,** for a third of the difference of their round trips | 2.79 | | | | Yes |
+| That, and pings to the members that yield | 2.71 | | | | No |
+| That, rules first, the next step's models after half of the replies, and **16 jobs for the probes** instead of 32 | 2.72 | 4.36 | | | The jobs |
+| The same with 8 jobs | | 4.08 | | | No |
+| 16 jobs, and time slices of 40 ms for the agents | 2.92 | 4.36 | | | No: it needs a raw system call |
+| Pacing: every member waits for a third of its slack, with or without probes | 2.84, with those slices | | 4.84 | | No |
+
+An earlier run tried to start no request before the slowest member's, but still sent all models meanwhile. It had 2.56 steps/s against 2.65.
+We expected a tenth from yielding, and **its 4% are at the level of the noise.** It stayed, because it also keeps a step's 160 MB out of the workers' uplinks until the slowest requests have left, which these runs do not simulate.
+With 16 jobs, the scorers use 400 instead of 470 CPU ms per step, and wait half as long for a core.
+
+## Changes of node
+
+A member used to change its node every 16 visits. The new node needs the whole model of 1,127 KB, and checks each probe in float64 before its first update, which takes 26 ms or more.
+With 400 members, 25 did that in every step. The interval now grows with the cooperative, so that four to eight do, from 16 visits below 128 members up to 256.
+A member's nodes are still chosen in proportion to their sizes, and a small cooperative, in which one node is a large part of the batch, is unchanged.
+
+| Separate runs, 16 and 64 visits | `protected-internet.toml` | `protected.toml` |
+| --- | --- | --- |
+| KB downloaded per visit | 467, 423 | 407, 367 |
+| Agents' CPU seconds per step | 3.45, 3.18 | 3.72, 3.33 |
+| Workers' | 1.21, 1.12 | 1.31, 1.16 |
+| Steps per second | 2.65, 2.69 | 3.85, 4.17 |
+
+The second run of each also skips the members that need no model ahead of their next visit, which took 3% of a worker. The first run of `protected.toml` was shorter and profiled, which overstates the gain.
+
+## Estimated, and not built
+
+| Idea | Estimate |
+| --- | --- |
+| Uploading an encrypted share before the verdict, and its key afterward | It would hide the probes' 60 ms on a cable link, but a vetoed update would leave its node. |
+| Encrypting the model once per step, and sending it outside TLS | 5 to 7% of the CPU time, against the rule that every link has TLS |
+| Not compressing a probe's lowest byte plane | 125 of 430 microseconds per probe, measured, for 5 KB more. That is under 1% of a step. |
+| Reading the noise table ahead of its lookups | Measured: 318 instead of 245 microseconds with cold caches |
+| Omitting empty sums, and adding the custodian's totals as they finish | 5 ms per step |
+| Longer periods on `internet.toml` | Twice the rate of 0.4.0 needs periods of 4, 8 and 16 for round trips of 120, 200 and 300 ms. Their fullest step would have twice the samples that the batch has room for. |
