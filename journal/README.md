@@ -76,7 +76,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 
 | Entry | Subject |
 | --- | --- |
-| [Step timeline](step-timeline.md) | Where the time of a protected step on internet links goes, beside its limit |
+| [Step timeline](step-timeline.md) | Where the time of a step goes in four workloads, beside its limit |
+| [Dispatch order](dispatch-order.md) | Slow members first, fewer changes of node, and what the kernel's scheduler does to 2,000 agents |
 | [Model deltas](model-deltas.md) | What a protected node receives: exact deltas, dithered probe gradients, and sending them ahead |
 | [Visit types](visit-types.md) | One type for each kind of visit, and one function that builds an update |
 | [Baseline](baseline.md) | The unoptimized system's rate and CPU profile, beside Flower |
