@@ -73,12 +73,12 @@ def build_plans(membership, steps, backlog=0):
     return [planner.build_plan(step, step, (step, state), NOW) for step in steps]
 
 
-def record_distant_members(membership, distant_count, visit_count=ROUND_TRIP_COUNT):
+def record_distant_members(membership, distant_count, visit_count=ROUND_TRIP_COUNT, **fields):
     indexes = np.arange(len(membership.control.members))
     ones, round_trips = np.ones_like(indexes), np.where(indexes < distant_count, 0.5, 0.001)
     membership.pool.durations.add_members(len(indexes))
     for _ in range(visit_count):
-        visits = Visits(indexes, 0 * ones, ones, 32 * ones, round_trips + 0.1, round_trips)
+        visits = Visits(indexes, 0 * ones, ones, 32 * ones, round_trips + 0.1, round_trips, **fields)
         membership.pool.durations.record_step(visits, 0.7)
 
 
@@ -164,6 +164,20 @@ def test_periods_are_shorter_in_the_first_steps_and_where_raw_scores_are_paid(ru
 def test_short_congestion_after_a_takeover_gives_no_member_a_period(visit_count, has_periods):
     membership = create_membership(["members"] * 100)
     record_distant_members(membership, 4, visit_count)
+    (plan,) = build_plans(membership, [1024])
+    assert any(plan.period_exponents) == has_periods
+
+
+@pytest.mark.parametrize(
+    ("slow_ping_count", "last_node_offset", "has_periods"), [(15, 0, False), (16, 0, True), (8, 100, True)]
+)
+def test_slow_transfers_give_no_period_while_the_nodes_in_use_answer_pings_at_once(
+    slow_ping_count, last_node_offset, has_periods
+):
+    membership = create_membership(["members"] * 100)
+    record_distant_members(membership, 4, has_near_ping=True)
+    record_distant_members(membership, 4, slow_ping_count - 1)
+    record_distant_members(membership, 4, 1, node_indexes=np.arange(100) + last_node_offset)
     (plan,) = build_plans(membership, [1024])
     assert any(plan.period_exponents) == has_periods
 

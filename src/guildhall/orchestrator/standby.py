@@ -22,6 +22,7 @@ _VISIT_DTYPE = np.dtype(
         ("round_trip_counts", "u1"),
         ("node_indexes", "<i4"),
         ("has_update", "?"),
+        ("has_near_ping", "?"),
     ]
 )
 _MEMORY_DTYPES = {"u": np.int64, "i": np.int64, "f": np.float64, "b": np.bool_}

@@ -172,6 +172,7 @@ class PendingStep:
         )
         visit_seconds = np.array([seconds for update in updates for seconds in update.visit_seconds])
         round_trips = np.array([seconds for update in updates for seconds in update.round_trip_seconds])
+        near_indexes = [index for update in updates for index in update.near_node_indexes]
         rows = np.flatnonzero(visit_seconds)
         member_indexes = entries["member_index"][rows].astype(np.int64)
         return Visits(
@@ -184,6 +185,7 @@ class PendingStep:
             round_trip_counts=np.where(self.plan.local_flags[member_indexes], 1, 2),
             node_indexes=entries["node_index"][rows].astype(np.int64),
             has_update=(entries["is_protected"][rows] == 0) | (entries["status"][rows] == Status.APPLIED),
+            has_near_ping=np.isin(entries["node_index"][rows], near_indexes),
             pong_delay_seconds=max(update.pong_delay_seconds for update in updates),
         )
 

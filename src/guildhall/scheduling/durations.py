@@ -28,6 +28,10 @@ MIN_VISIT_COUNT = 3
 # A round trip with an upload counts only from this round trip without one on. Between nearby hosts, a large
 # reply waits for the worker and not for the link.
 MIN_LINK_SECONDS = 0.01
+# A node that has answered a ping this quickly in its last NEAR_VISIT_COUNT visits is near the service. If
+# its transfers take long, they wait for a stalled or congested host, which no period remedies.
+NEAR_PING_SECONDS = 0.004
+NEAR_VISIT_COUNT = 16
 # A member's nodes are slow if its latest visit overran, and MIN_VISIT_COUNT of this many did.
 HISTORY_LENGTH = 32
 # The same for spikes of the round trip. A route that becomes longer causes MIN_VISIT_COUNT - 1 of them.
@@ -72,6 +76,7 @@ class Visits(NamedTuple):
     node_indexes: Integers | None = None
     # False for a visit that a protected node has vetoed, whose reply is therefore small.
     has_update: NDArray[np.bool_] | bool = True
+    has_near_ping: NDArray[np.bool_] | bool = False
     # The longest of all workers.
     pong_delay_seconds: float = 0.0
 
@@ -82,11 +87,17 @@ class NodeRoundTrips:
     def __init__(self) -> None:
         # A farther node is thus known before its visits can count as its member's spikes.
         self._history = np.zeros((0, MIN_SPIKE_COUNT))
+        # For how many further visits the node counts as near.
+        self.near_counts = np.zeros(0, np.int64)
 
-    def record_round_trips(self, indexes: Integers, seconds: Floats) -> Floats:
+    def record_round_trips(
+        self, indexes: Integers, seconds: Floats, has_near_ping: NDArray[np.bool_]
+    ) -> Floats:
         """Return the least round trip of each of these nodes, or 0 while its history is incomplete."""
         if (missing_count := int(indexes.max()) + 1 - len(self._history)) > 0:
             self._history = np.pad(self._history, ((0, missing_count), (0, 0)))
+            self.near_counts = np.pad(self.near_counts, (0, missing_count))
+        self.near_counts[indexes] = np.where(has_near_ping, NEAR_VISIT_COUNT, self.near_counts[indexes] - 1)
         return np.asarray(_append_column(self._history, indexes, seconds).min(axis=1))
 
 
@@ -102,6 +113,8 @@ class DurationEstimate:
         self.is_distance_known = np.zeros(0, bool)
         # By how much the visits of a member with slow nodes exceed their allowance.
         self.overrun_seconds = np.zeros(0)
+        # Whether the nodes of all its recent visits are near.
+        self._is_near = np.zeros(0, bool)
         self._visit_times = np.zeros(0)
         # Without the round trip, and for a visit of period 1.
         self._work_seconds = np.zeros(0)
@@ -155,7 +168,7 @@ class DurationEstimate:
         clear_seconds = CLEAR_DISTANCE_FACTOR * max(self.step_seconds, MIN_DISTANT_SECONDS)
         needs_few_visits = (periods > 1) | (self.round_trip_seconds > clear_seconds)
         is_known = np.where(needs_few_visits, self.is_distance_known, self._round_trip_history[:, 0] > 0)
-        return np.where(is_known & (self.step_seconds > 0), self.round_trip_seconds, np.nan)
+        return np.where(is_known & (self.step_seconds > 0), self.round_trip_seconds * ~self._is_near, np.nan)
 
     def estimate_visit_seconds(self, periods: Integers) -> Floats:
         work_seconds = np.maximum(self._work_seconds * periods, self._queued_work_seconds)
@@ -189,8 +202,12 @@ class DurationEstimate:
         _append_column(self._upload_history, indexes[has_upload], visits.round_trip_seconds[has_upload])
         if is_measured.any():
             node_indexes = indexes if visits.node_indexes is None else visits.node_indexes
+            seconds, has_near_ping = visits.round_trip_seconds, is_measured & visits.has_near_ping
             self._record_round_trips(
-                indexes[is_measured], node_indexes[is_measured], visits.round_trip_seconds[is_measured]
+                indexes[is_measured],
+                node_indexes[is_measured],
+                seconds[is_measured],
+                has_near_ping[is_measured],
             )
         round_trips = self.round_trip_seconds[indexes]
         # If a spike of the round trip counted as work, the next steps would wait for the next one.
@@ -244,11 +261,15 @@ class DurationEstimate:
             self.typical_visit_seconds = max(growth * self.typical_visit_seconds, seconds)
             self._typical_work_seconds = max(growth * self._typical_work_seconds, seconds)
 
-    def _record_round_trips(self, indexes: Integers, node_indexes: Integers, seconds: Floats) -> None:
+    def _record_round_trips(
+        self, indexes: Integers, node_indexes: Integers, seconds: Floats, has_near_ping: NDArray[np.bool_]
+    ) -> None:
         """A member whose recent visits used several nodes is as distant as the farthest of them."""
         history = _append_column(self._round_trip_history, indexes, seconds)
         nodes = _append_column(self._node_history, indexes, node_indexes.astype(np.float64))
-        distances = self._node_round_trips.record_round_trips(node_indexes, seconds)
+        distances = self._node_round_trips.record_round_trips(node_indexes, seconds, has_near_ping)
+        is_far = (self._node_round_trips.near_counts[nodes.astype(np.int64)] <= 0) & (history > 0)
+        self._is_near[indexes] = ~is_far.any(axis=1)
         rows = _append_column(self._distance_history, indexes, distances)
         is_same_node = nodes == nodes[:, -1:]
         self._distance_history[indexes] = rows = np.where(is_same_node, rows[:, -1:], rows)

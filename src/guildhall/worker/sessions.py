@@ -12,7 +12,7 @@ from guildhall.formats.wire.model_messages import ModelDigest
 from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.ledger.control.lost_certificates import is_lost_certificate
 from guildhall.scheduling.deadlines import PongDelays
-from guildhall.scheduling.durations import MAX_ROUND_TRIP_SECONDS
+from guildhall.scheduling.durations import MAX_ROUND_TRIP_SECONDS, NEAR_PING_SECONDS
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Link, Reject, Send
 
@@ -43,6 +43,8 @@ class AgentSession:
     idle_ping_time: float = -math.inf
     next_ping_time: float = 0.0
     pong_time: float = -math.inf
+    # Of its latest pong within NEAR_PING_SECONDS.
+    near_pong_time: float = -math.inf
     # How long its latest FirstReply waited in the socket for this process.
     queue_seconds: float = 0.0
     # The timeout of a request that failed. The node is not visited until it answers a ping within that time.
@@ -173,6 +175,8 @@ class SessionRegistry:
         """queue_seconds is how long the pong waited in the socket. That wait never causes a hedge."""
         session.ping_seconds = seconds = max(0.0, now - send_time)
         session.pong_time = now
+        if seconds - queue_seconds < NEAR_PING_SECONDS:
+            session.near_pong_time = now
         session.least_ping_seconds = min(seconds, LEAST_PING_GROWTH * session.least_ping_seconds or seconds)
         if send_time == session.early_ping_time:
             session.awaits_early_pong = False

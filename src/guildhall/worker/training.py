@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable, Sequence
@@ -106,6 +107,7 @@ class EpochTrainer:
         # By first_step.
         self._assignments: dict[int, messages.AssignMembers] = {}
         self._reported_cpu_seconds = time.process_time()
+        self._report_time = -math.inf
         self._is_stopped = False
         self._tasks: set[asyncio.Task[Any]] = set()
         self._start_task(self._run_steps(start))
@@ -262,6 +264,7 @@ class EpochTrainer:
         return self._start_task(self._host.receive_value(plan.step, BASELINE))
 
     def _send_entries(self, plan: StepPlan, updates: ShardUpdates, decisions: Sequence[Decision]) -> None:
+        previous_time, self._report_time = self._report_time, time.monotonic()
         previous_cpu_seconds = self._reported_cpu_seconds
         self._reported_cpu_seconds = time.process_time()
         message = messages.ShardUpdate(
@@ -275,6 +278,11 @@ class EpochTrainer:
             cpu_seconds=self._reported_cpu_seconds - previous_cpu_seconds,
             supplementary_noise=updates.supplements,
             pong_delay_seconds=self._components.sessions.take_pong_delay(),
+            near_node_indexes=tuple(
+                attempt.node.index
+                for each in decisions
+                if (attempt := each.attempt) and attempt.session.near_pong_time > previous_time
+            ),
         )
         self._send_to_leader(message)
 

@@ -247,6 +247,8 @@ class ShardUpdate(Message, frozen=True):
     supplementary_noise: tuple[SupplementaryNoise, ...] = ()
     # Since its previous ShardUpdate, the most by which a usable node's ping exceeded its shortest ones.
     pong_delay_seconds: float = 0.0
+    # The visited nodes that have answered a ping within NEAR_PING_SECONDS in that time.
+    near_node_indexes: tuple[int, ...] = ()
 
 
 class HostResult(Struct, frozen=True):
