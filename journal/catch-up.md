@@ -22,6 +22,18 @@ A visit that fails with `node_error` or `invalid` adds nothing, so a node cannot
 A noisy visit's floor is the noise of eight times its samples. Among six protected members, a quarter more samples from one would add a quarter to everyone's noise.
 So catch-up and periods enlarge a noisy visit only up to an eighth of the noise that the step has anyway.
 
+## Its own gain
+
+`experiments.period_pay` ran 256 steps of `400-identical-members.toml`. Twenty members missed 5% of their visits at random and caught up, and twenty others only missed them.
+Cells are settlement weights in percent of the other members', for seeds 1 to 3. The target is 90 to 110%, so a miss rate of 5% meets it even without catch-up.
+
+| | Consenting | Protected |
+| --- | --- | --- |
+| With catch-up | 100, 100, 100 | 100, 100, 99 |
+| Without | 95, 95, 94 | 95, 95, 94 |
+
+A breakdown first took the larger visits for a larger quota, and so also priced each skipped step too high. It now derives them from the fall of the backlog, and shows them as `caught_up`.
+
 ## Wrong guesses
 
 We first left out `slow_nodes`, as a lasting condition. In the simulator, three pauses of 2 s within 15 s made a member count as slow, and it supplied 85% of its quota.

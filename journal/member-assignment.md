@@ -40,4 +40,4 @@ on the same machines.
 ## Choice
 
 The second version. Speeds matter and member costs hardly do. It helps where CPU time limits the rate and machines
-differ, and costs nothing measurable where latency does.
+differ, and costs nothing measurable where latency does. It now [runs on arrays](leader-cost.md), and also keeps its assignment across epochs.

@@ -122,7 +122,29 @@ with 20 at period 2, six at 4, two at 16, and one each at 32, 64 and 128. Cells 
 Large visits in steps 8 and 16 caused the loss. In steps 128 to 256 alone, the kept bound gave 99 to 108%, and 115% for one member at period 64. A visit with a third of the batch is paid in full, so that is the default `max_period_share` now.
 Net scores were only 49 to 109%, so the `monthly` rule keeps both bounds of a sixteenth.
 
-One member at 0.9 s still makes about 20 steps wait in a new cooperative's first 256: ten until its distance is known, and two for each doubling. In the first 30 s it left 74% of the reference rate, in one run.
+## One step with a third of all credit
+
+The next runs had `400-identical-members.toml`, with one member each at periods 16, 64 and 128, two at 32, and four each at 2 and 4. In each run, one of steps 9 to 16 held 19 to 64% of all credit,
+and each of steps 32, 48, 64 and 96 at most 0.3%. Such a step clips every update, so a visit of period 4 scored about 70% per sample, and one of period 8 only 49%.
+The settlement counts that shortfall for the whole period. It matters only if the member is due in that step, which three seeds had missed.
+
+| Bound on periods | Disclosure | 2 | 4 | 16 | 32 | 64 | 128 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Half of the steps so far until step 32, so 8 in step 16 | Protected, seed 1 | 100 | 88 | **0** | **0** | **0** | **0** |
+| 4 until step 32, then the steps so far (kept) | Protected, seed 1 | 100 | **85** | **72** | **86** | **83** | 98 |
+| The same | Protected, seeds 2 and 3; consenting, seeds 1 to 3 | 100 | 100 | 100 | 100 | 100 | 100 |
+
+Cells are settlement weights in steps 0 to 256. The means of three seeds are 91 to 100%, within the target. In steps 128 to 256 alone, all were 99 to 110%. The loss target took 48 to 62 steps.
+
+A bound of 2 would probably remove the rest, and costs 7 more waits. A norm limit in proportion to the period would too, but a protected update's limit follows from its noise.
+The remedy is in the settlement: compare a member's scores with the expected ones of its own steps as a ratio, instead of adding their difference to the median rate. That needs another stored total, and was not built.
+
+## The first minute with one distant member
+
+After five steps of warm-up, a member at 0.9 s made 15 steps wait in the first 400, and now 11: six at period 4, and steps 32, 64, 128, 256 and 384.
+Giving a clearly distant member its period after three visits instead of eight saved three, and the bound above one.
+Each wait costs about 0.8 s, so at 8 steps/s no schedule with this bound leaves more than 85% of the first minute, or 75% of the first 30 s. Afterward it leaves 95%.
+Period 16 from step 0 would leave 89%, but pays as the first row above. [The deadline's entry](step-deadline.md#measurements) has the measured rates.
 
 ## One budget
 

@@ -48,6 +48,8 @@ With a new node in every step, every failure of any node cost a hedge. Ten worke
   Scoring one large visit as several small updates would remove the conflict, but needs several entries per member and step.
 - **That a slow member can wait a number of steps.** Steps that also waited for a distant member stretched that to a minute after a recovery,
   in 4 of 1,260 seeds. It now waits a time.
+- **That subtracting the sockets' queues removes all waiting for the service.** With 4,000 members on hosts with up to 50% steal, 44 nearby protected members got periods: a large transfer also waits for its hosts.
+  A node that has answered a ping within 4 ms in its last 16 visits now causes no period. A slow link that close to the service therefore delays every step.
 - **That two timers suffice for a slow model.** Its visits mostly wait for a core, so the timeout is several seconds, and each absent node cost that much:
   6.4 s per step instead of 1.7 with MiniLM. A long request therefore also fails when its node does not answer a ping.
 - **That a member has one distance.** A node that was delayed in step 0 made its member seem distant, and stayed in use. Nodes are now compared by their pings.

@@ -15,7 +15,7 @@ With MiniLM the opposite happened: healthy nodes that waited for a core answered
 | Who decides? | Each worker; the leader | The leader. Waiting is free while any other worker is busy, and only the leader can bound the skips of a step to 1% of its visits. It costs one small message per worker and step. |
 | What shows that a node has stopped? | Its lateness; an unanswered ping; the others' progress | All three together. Only the last eighth of the visits is pinged. |
 | How long is the grace period? | A fixed fraction of the step; one that shrinks with the number of members | 150 visits' share of the time. Failures per step grow with the members, so the loss stays the same fraction. |
-| Small cooperatives? | The same rule; the timeouts | The timeouts, up to 110 visits. One wrong skip is then more than 1% of a step, and failures are rare. `min_deadline_seconds` therefore still decides there. |
+| Small cooperatives? | The same rule; the timeouts; a silence timeout that follows the evidence | The [last](#small-cooperatives), up to 110 visits. One wrong skip is then more than 1% of a step. |
 | A node whose route has grown? | Admit it at once; after a probation | After 64 times its ping, or one per member. It looks like a node that is delayed for 20 s, of which a large cooperative always has a dozen. |
 | A new leader? | Copy the estimates to it; let the workers keep them | The workers keep the last plan. That replaced the special hedge of a takeover. |
 
@@ -28,7 +28,7 @@ There were four ways in which such a node was then awaited again:
 
 1. The grace period followed the previous steps' duration. It now follows the bulk of the step's own visits.
 2. The delayed visit raised its member's expected time. An overdue visit is no longer measured, and a spike of the round trip is no work.
-3. More than 1% of the visits were then missing, so the step could not close. It now closes after two grace periods for each.
+3. More than 1% of the visits were then missing, so the step could not close. It now waits only for the silence timeout.
 4. A node that failed in the first step, whose timeout is 10 s, returned after any ping below 10 s.
 
 | Version | `single-node.toml` | `2000-members.toml` | 240 members of a narrow model on 4 cores |
@@ -40,7 +40,46 @@ There were four ways in which such a node was then awaited again:
 | With all four | | 1.93 | |
 
 Cells are steps per second of one run each, with other speed work between the rows of the first two columns, which had 32 cores. In the last run, the first eight steps took 1.3 to 5 s and most later ones 0.43 to 0.56 s, which is the limit of the CPUs.
-The first step has no estimates, so it admits the nodes that are delayed at that moment as distant ones. They slow a new cluster for up to 20 s.
+
+## The first steps of 2,000 members
+
+`experiments.straggler_model` runs the production leader and shards in virtual time, with costs that give 2.17 steps/s without stragglers. It reproduced the slow first steps, and showed which node each had waited for.
+Cells are steps per second in the 30 s after five steps. Each row includes those above it.
+
+| Change | Seeds 1 to 6 | Mean of seeds 1 to 3 |
+| --- | --- | --- |
+| None | 1.97, 1.27, 1.10, 1.40 | 1.45 |
+| After a visit of more than two seconds, a ping decides whether the node is too far or only transfers slowly | 2.03, 1.53, 1.30 | 1.62 |
+| A silence is brief only if it ends before its request's timeout. It used to count from the failure, so half of the nodes that had timed out in step 0 were awaited for 48 steps. | 2.17, 1.73, 1.57, 1.77, 1.47, 2.17 | 1.82 |
+| A member's other worker readmits its node only after a prompt ping. The limit was the hedge time, which a timeout in step 0 raises to 2.8 s. | 2.17, 1.67, 2.17, 2.10, 1.97, 2.17 | 2.00 |
+
+Three further designs were tried:
+
+- **Excluding every node whose first round trip exceeds a second** gave 2.17, 2.07, 2.17, 2.13, 2.00 and 2.20, instead of the last row's change. It would exclude a healthy member at 1.5 s for 96 s, so it was not kept.
+- **Periods after three visits from twice a step's duration,** instead of four times, changed no seed.
+- **Forgetting the earlier steps' misses after a step that could not close** changed no seed either. We had taken that count for the cause of the long runs of slow steps. The rule also kept a step from closing once it had briefly exceeded the limit, and was removed again.
+
+Step 0 still waits 10 s for absent nodes, and admits those that are delayed by one to two seconds.
+
+## Small cooperatives
+
+Without a grace period, a step waited `min_deadline_seconds` for a stopped node. The silence timeout is now four typical visits, or four times the longest recent delay of any pong.
+Few visits cannot show a rare delay, so it starts at `min_deadline_seconds`, and that bound falls to a half after 2,048 visits and to a tenth after 18,000.
+A step that lacks more than 1% of its visits uses the same timeout, which replaced the multiples of the grace period.
+
+| Straggler model, steps/s in 60 s, seeds 1 to 3 | `min_deadline_seconds` | The silence timeout | No stragglers |
+| --- | --- | --- | --- |
+| 16 members | 21.0, 21.0, 21.1 | 22.3, 22.1, 21.4 | 22.4 |
+| 100 members | 12.5, 11.1, 13.0 | 16.0, 15.6, 16.0 | 16.3 |
+
+The first version followed the steps and the visits' durations. On four busy cores, a visit of 4 or 16 members exceeded its usual time by up to 0.4 s, mostly by computing, so the timeout never fell below a second.
+Pongs of 12 members there were delayed by at most 0.13 s. In that valid run of 90 s, a step with a stopped node took 1.0 to 1.2 s in the first 30 steps, and 0.35 to 0.68 s afterward.
+
+The price is a slow start: three members at 10 steps/s need a minute to halve it. A fixed lower bound would be quicker, and would skip healthy members on hosts that stall.
+
+## Measurements
+
+With 400 members of one node, the straggler model gives 8.0 to 8.1 steps/s, and 8.1 without stragglers. With one member at 0.9 s, it gives 6.6 in the first minute.
 
 ## Hedges on links
 

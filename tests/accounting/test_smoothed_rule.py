@@ -36,6 +36,16 @@ def test_noise_does_not_separate_equal_members(offset, first_quota):
     assert 90 <= percentages.min() <= percentages.max() <= 120
 
 
+@pytest.mark.xfail(strict=True, reason="a visit's shortfall in one dominant step counts for its whole period")
+def test_distant_member_is_paid_in_full_although_a_dominant_step_clips_its_visit():
+    # The step with a third of all credit clips every update, so four times the samples score 70% per sample.
+    due_steps = [
+        create_step([rate] * 19 + [0.7 * rate], [10] * 19 + [40]) for rate in (1000, 1000, 1000, 7500)
+    ]
+    other_steps = [create_step([1000] * 20, absent=[19])] * 12
+    assert compute_relative_pay(due_steps + other_steps)[-1] >= 90
+
+
 def test_two_rates_that_coincide_by_chance_do_not_make_the_third_an_outlier():
     month = [create_step([3000, -3000, -200]), create_step([-2800, 3200, -200])] * 50
     assert compute_relative_pay(month) == [100, 100, 100]
