@@ -56,6 +56,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | Entry | Subject |
 | --- | --- |
 | [Orchestrator failover](orchestrator-failover.md) | Overlapping failure detection, and rollback as a takeover |
+| [Machine failures](machine-failures.md) | Each phase of the gap at peak traffic, warm weights and estimates, and cascades of false failures |
 | [Slow processes](slow-processes.md) | One rule for a slow leader, worker or custodian, a paused API server, and a slow replica beside a dead one |
 | [Cold start](cold-start.md) | Where the 27 s after a restart of everything went |
 | [Member routes](member-routes.md) | Two workers per member by rendezvous hashing |

@@ -57,6 +57,8 @@ the custodian's fell from 0.225, 0.231 and 0.248 to 0.204, 0.197 and 0.199, and 
 
 ## Failover
 
+The leader now [repeats the affected steps](machine-failures.md), which replaced the following.
+
 The step after a failure had already been planned with the failed process, and its visits were useless. A worker that knows of the failure now skips them. In the simulator, with steps of 0.68 s, that shortened the longest gap between complete steps
 from 2.13 to 1.51 s after a crash, and from 3.29 to 2.67 s after a pause or a partition. On a cluster of 24 members with steps of 0.39 s, two faults of each kind gave at most 0.99 s for a crash, 1.78 s for a pause and 2.05 s for a partition.
 Those runs were invalid. A repetition of one failed only the check of the validation draw's size, which then had a bug.

@@ -30,7 +30,7 @@ but it would add 141 KB to each visit and change the optimizer.
 A model is named by a checksum of its weights and second moment, not by its version. So a copy stays valid in a new epoch, after a step without updates and after a restore, with no rule for any of them.
 The node verifies the checksum before every use (0.26 ms with cold caches). Without that check, 7 of 8 simulator seeds committed a wrong update, because the simulator damages 3% of the copies.
 
-The worker remembers for each session what it has sent, and the node keeps the result and the base of its last delta. That belief is wrong only if another worker has visited the node, or a copy is damaged.
+The worker remembers for each session what it has sent, and the node keeps the result of its last delta and the uncommitted ancestors. That belief is wrong only if another worker has visited the node, or a copy is damaged.
 The node then answers `InputsMissing`, and the worker repeats the request once with the whole model. An acknowledgement of each delta would have cost a message and a wake-up per visit.
 
 | Situation | The node receives | On the step's critical path |
@@ -38,8 +38,8 @@ The node then answers `InputsMissing`, and the worker repeats the request once w
 | Visited in the previous step, also if vetoed or late | One delta | Its part that outlasts the probes' evaluation |
 | A period of up to 4, or a few missed steps | Each delta; all but the last one step ahead | The same |
 | A longer period, or the change of node after 16 visits | The whole model one step ahead, and one delta | The same |
-| A new epoch that aborted at most one step that the node has seen | Nothing, or one delta | The same |
-| A hedge, a new session, or a move to another worker | The whole model | All of it |
+| A new epoch that aborted at most four steps that the node has seen, or [a move to another worker](machine-failures.md) | Nothing, or one delta | The same |
+| A hedge, a new session, or a worker that has just joined | The whole model | All of it |
 
 Keeping a second node current would remove the hedge's transfer, but doubles the deltas for an event that concerns about 1% of the visits.
 
