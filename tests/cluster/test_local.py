@@ -8,6 +8,7 @@ from unittest.mock import Mock
 
 import psutil
 import pytest
+from cryptography import x509
 
 from guildhall.cli.host import start_processes
 from guildhall.cluster.local import LocalCluster, create_local_host, reserve_disk_space
@@ -15,6 +16,7 @@ from guildhall.cluster.spec import create_synthetic_spec
 from guildhall.config import LedgerConfig, WorkerConfig, load_config
 from guildhall.errors import UnavailableError
 from guildhall.testing.faults.processes import has_exited
+from guildhall.transport.certificates import read_certificates
 from tests.support.cluster import create_test_spec, wait_for_steps
 from tests.support.commands import run_guildhall
 from tests.support.waiting import wait_until
@@ -50,6 +52,20 @@ def test_process_counts_follow_cores_members_and_model(
 ):
     host = create_local_host(create_synthetic_spec(member_count, 1), core_count, multiplication_count)
     assert (host.roles.count("worker"), host.cores) == (expected_workers, expected_cores)
+
+
+def test_hosts_of_workers_have_their_own_address_certificate_and_scoring_queue(tmp_path):
+    cluster = LocalCluster.create(tmp_path, create_synthetic_spec(2, 1, worker_count=3), worker_host_count=2)
+    configs = [
+        load_config(cluster.get_config_path(name), WorkerConfig) for name in cluster.list_names("worker")
+    ]
+
+    assert [config.endpoint.host for config in configs] == ["127.0.1.1", "127.0.1.2", "127.0.1.1"]
+    assert configs[0].cache_directory == configs[2].cache_directory != configs[1].cache_directory
+    for config in configs:
+        extensions = read_certificates(config.tls.certificate_file)[0].extensions
+        addresses = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        assert config.listen_host == config.endpoint.host in [str(address.value) for address in addresses]
 
 
 def test_cluster_commands_start_restart_and_stop_every_process(tmp_path):

@@ -56,6 +56,7 @@ def test_example_workload_loads(path):
         ("rules = {skill_count = 1}", "exceeds skill_count=1"),
         ('faults = [{kind = "old_disk", role = "api"}]', "requires role='ledger'"),
         ('faults = [{kind = "partition", role = "scorer"}]', "role='scorer' supports"),
+        ('faults = [{kind = "kill", role = "worker_host", count = 2}]', "requires count=1"),
     ],
 )
 def test_invalid_workload_names_the_cause(tmp_path, text, expected_message):
