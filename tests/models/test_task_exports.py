@@ -136,6 +136,8 @@ def test_sentence_transformers_keeps_the_checkpoints_pooling_and_embeds_the_same
     assert spec.options.get("embedding_pooling", "mean") == pooling
     expected = [predict(export, "memory", text)["embedding"] for text in (TEXT, "a")]
     np.testing.assert_allclose(embeddings, expected, atol=1e-5)
+    similarity = predict(export, "memory", TEXT, "--text-pair", "a")["similarity"]
+    assert similarity == pytest.approx(embeddings[0] @ embeddings[1], abs=1e-5)
     model = build_model(spec)
     batch = encode_examples(spec, [Example(TEXT, text_pair="b"), Example("c", text_pair=TEXT_PAIR)])
     gradient = ReferenceModel(spec).compute_visit_gradient(np.float64(model.initial_weights), batch, 1)
@@ -151,11 +153,12 @@ def test_unsupported_pooling_is_refused(tmp_path):
 
 
 @pytest.mark.parametrize("has_new_head", [False, True])
-def test_masked_language_model_fills_the_same_tokens(tmp_path, export, has_new_head):
+def test_masked_language_model_fills_the_same_tokens(tmp_path, caplog, export, has_new_head):
     if has_new_head:
         spec = write_model(tmp_path / "model", "bert", "AutoModel", TASKS[6:], {"new_language_head": True})
         export = export_model(tmp_path / "export", spec)
         assert all(128 not in shape for shape in build_model(spec).parameter_shapes.values())
+        assert "cls.predictions" not in caplog.text
 
     rows = transformers.pipeline("fill-mask", str(export / "task-archive"))("a b [MASK] d")
 

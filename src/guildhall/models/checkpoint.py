@@ -7,6 +7,7 @@ model must stay readable. See journal/bug-partial-checkpoints.md.
 import collections
 import contextlib
 import json
+import logging
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -156,7 +157,8 @@ def load_checkpoint(spec: ModelSpec) -> Checkpoint:
     transformers.logging.enable_propagation()
     text_kind = spec.tasks[spec.text_task_index].kind_name if spec.has_text_task else ""
     model_class = LANGUAGE_MODEL_CLASSES.get(text_kind, transformers.AutoModel)
-    with _report_errors(name):
+    has_head = text_kind in LANGUAGE_MODEL_CLASSES
+    with _report_errors(name), _hide_load_report() if has_head else contextlib.nullcontext():
         settings = {} if _has_local_adapter(name, revision) else _read_settings(name, revision)
         attention = settings.get("_attn_implementation") or settings.get("attn_implementation")
         attention = attention if attention in LOCAL_ATTENTION_IMPLEMENTATIONS else None
@@ -181,7 +183,6 @@ def load_checkpoint(spec: ModelSpec) -> Checkpoint:
         raise _create_error(
             name, f"{tensor=} has shape={tuple(shape)}, but {CONFIG_NAME} requires {tuple(expected_shape)}"
         )
-    has_head = text_kind in LANGUAGE_MODEL_CLASSES
     backbone, prefix = (model.base_model, f"{model.base_model_prefix}.") if has_head else (model, "")
     # The pooler is unused, and where a checkpoint omits it, its random weights would enter the digest.
     backbone.pooler = None
@@ -237,6 +238,21 @@ def _report_errors(name: str) -> Iterator[None]:
         # Transformers words a network error as a missing file, and chains the real one.
         cause = f" Caused by: {error.__context__}" if error.__context__ else ""
         raise _create_error(name, f"{type(error).__name__}: {error}{cause}") from error
+
+
+@contextlib.contextmanager
+def _hide_load_report() -> Iterator[None]:
+    """Transformers calls a checkpoint without a language head corrupted. Checkpoint has its own checks."""
+
+    def is_error(record: logging.LogRecord) -> bool:
+        return record.levelno >= logging.ERROR
+
+    logger = logging.getLogger("transformers.modeling_utils")
+    logger.addFilter(is_error)
+    try:
+        yield
+    finally:
+        logger.removeFilter(is_error)
 
 
 def _create_error(name: str, cause: str) -> InvalidInputError:

@@ -77,7 +77,7 @@ class Predictor:
             text, text_pair = text.strip().split("\t")
         if not text.strip():
             raise InvalidInputError("text is empty")
-        if kind.reads_text_pair != bool(text_pair.strip()):
+        if kind.reads_text_pair != bool(text_pair.strip()) and kind.head_type != "embedding":
             expected = (
                 "two texts, separated by one tab or with text_pair"
                 if kind.reads_text_pair

@@ -39,9 +39,11 @@ class PairReadout(Readout):
     is_excluded: NDArray[np.bool_] = field(kw_only=True)
 
 
-class EmbeddingPrediction(msgspec.Struct, frozen=True):
+class EmbeddingPrediction(msgspec.Struct, frozen=True, omit_defaults=True):
     # Has norm 1.
     embedding: list[float]
+    # The cosine with the embedding of text_pair, if the document has one.
+    similarity: float | None = None
 
 
 class PairEmbedding(TaskKind):
@@ -139,8 +141,13 @@ class PairEmbedding(TaskKind):
     def predict_documents(
         self, documents: Sequence[Document], inference: Inference
     ) -> list[EmbeddingPrediction]:
-        embeddings = self._embed_texts([each.text for each in documents], inference)
-        return list(map(EmbeddingPrediction, embeddings.tolist()))
+        predictions = []
+        for document in documents:
+            first, *others = self._embed_texts(
+                list(filter(None, (document.text, document.text_pair))), inference
+            )
+            predictions.append(EmbeddingPrediction(first.tolist(), *(float(first @ each) for each in others)))
+        return predictions
 
     def measure_metric(self, documents: Sequence[Document], inference: Inference) -> float:
         from guildhall.data.kinds import metrics
