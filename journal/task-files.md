@@ -47,6 +47,8 @@ The end of a text therefore depends on its last line alone: its length, its fina
 - A review found rows that trained under another task, past an exclusion of their own. An empty list of spans in `labels` was an empty set of labels, and pairs whose null label was omitted were translations.
   Columns named by languages went to the default task, and a table of names and notes passed for translations. Lists now follow the evidence of their column, and a translation needs evidence of its own.
   Requiring a `task=` directory for every table without a header was rejected, because that is the usual form of a translation memory. Two columns of unrelated phrases with similar lengths still pass.
+- A second review found tables that no task recognized, and which then trained the language model past an exclusion. One column per label is now read, and any exclusion omits text with tabs.
+  Targets in a column with another name still make a row unlabelled text.
 - 200,000 random rows found one crash, for a null text. 15,000 files with random damage found no crash and no sample in an index that the whole file does not give.
 
 ## Measurements

@@ -161,6 +161,7 @@ FILES = {
         format_table([("text", "labels"), *((each.text, list(each.spans)) for each in ENTITIES)]),
         ENTITIES,
     ),
+    "flags.csv": ("id,text,D,a,b,c\nsecret,first,0,1,0,1\nsecret,second,false,FALSE,TRUE,0.0\n", CODES),
     "doccano_lists.jsonl": (
         format_json_lines({"text": each.text, "label": each.labels} for each in CODES),
         CODES,
@@ -206,6 +207,7 @@ FILES = {
         TRANSLATIONS[:1],
     ),
     "bare.tsv": (format_table(PAIRS, "\t"), TRANSLATIONS),
+    "thai.tsv": ("It rains now.\tตอนนี้ฝนตก\n", [Example("It rains now.", "memory", text_pair="ตอนนี้ฝนตก")]),
     "bare.txt": (format_table(PAIRS, "\t"), TRANSLATIONS),
     "languages.csv": (format_table([("Our memory", ""), ("English", "de_DE"), *PAIRS], ";"), TRANSLATIONS),
     "translation.jsonl": (
@@ -332,6 +334,8 @@ def test_tags_and_labels_have_the_names_in_the_metadata(tmp_path, name):
         ({"source": "secret", "target": "a " * 17}, "a text has about 17 tokens"),
         ({"text": "secret", "labels": [], "entities": [[0, 1, "x"]]}, "task is missing"),
         ({"text": "secret", "text_pair": "a"}, "has a second text"),
+        ({"text": "secret", "a": 1, "b": 0}, "has a column for some labels"),
+        ({"text": "secret", "Codes": "a"}, "has a value in the column 'codes', which is named like a task"),
         ({"premise": "secret", "hypothesis": "a"}, "has a second text"),
         ({"source": "secret@example.org", "target": "a@example.org"}, "has a second text"),
         ({"translation": {"en": "secret", "de": "a", "fr": "b"}}, "has 3 languages"),
@@ -565,9 +569,9 @@ def test_exclusion_covers_the_rows_of_an_export_that_have_no_annotation(tmp_path
     paths = [
         write_file(tmp_path / "a.csv", "text,spans\nsecret,\n"),
         write_file(tmp_path / "a.jsonl", '{"source": "secret", "target": "without its null score"}'),
-        write_file(tmp_path / "b.txt", "public\n"),
+        write_file(tmp_path / "b.txt", "secret\tgeheim\tby somebody\npublic\n"),
     ]
-    batch = open_files(*paths, spec=SPEC).read_batch(np.arange(3), excluded_tasks=[1])
+    batch = open_files(*paths, spec=SPEC).read_batch(np.arange(4), excluded_tasks=[1])
     assert np.array_equal(batch.tokens, encode_examples(SPEC, [Example("public")]).tokens)
 
 

@@ -30,7 +30,7 @@ from guildhall.data.names import NameIndex
 from guildhall.data.paths import require_data_files
 from guildhall.data.readers.base import ExampleReader, Fit
 from guildhall.data.readers.labels import get_single_label
-from guildhall.data.rows import COLUMN_NAMES, Values
+from guildhall.data.rows import COLUMN_NAMES, Values, convert_to_column_name
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.data.version_4_tables import Version4TableParser
 from guildhall.errors import InvalidInputError
@@ -63,10 +63,14 @@ class ExampleParser:
             kind.reader_type(spec, index, reader_version) for index, kind in enumerate(list_kinds(spec))
         ]
         self._labelled_readers = [reader for reader in self.readers if not reader.task.is_for_text]
+        # A column that is named like a task probably holds its targets.
+        names = (convert_to_column_name(reader.task.name) for reader in self._labelled_readers)
+        self._task_columns = tuple(name for name in names if spec.has_task_heads and name not in COLUMN_NAMES)
 
     @functools.cached_property
     def schema(self) -> RowSchema:
-        parts = zip(*(msgspec.structs.astuple(reader.get_schema()) for reader in self.readers), strict=True)
+        schemas = [*(reader.get_schema() for reader in self.readers), RowSchema(self._task_columns)]
+        parts = zip(*map(msgspec.structs.astuple, schemas), strict=True)
         return RowSchema(*(tuple(dict.fromkeys(itertools.chain(*part))) for part in parts))
 
     def parse_chunk(
@@ -161,6 +165,8 @@ class ExampleParser:
                 may_have_label = layout.format in ("json", "json-array") or not columns.keys().isdisjoint(
                     ("label", *layout.schema.column_names)
                 )
+                # A text file with tabs may be a table of pairs or tags that was not recognized.
+                may_have_label |= layout.format == "prose" and "\t" in document.text
                 return msgspec.structs.replace(document, lacks_default_label=may_have_label)
             return document
         except InvalidInputError as error:
@@ -212,6 +218,11 @@ class ExampleParser:
             if has_content(get_single_label(values, self._reader_version)):
                 raise InvalidInputError(
                     "has a label, but its task, or every task of the model, takes another kind of target"
+                )
+            if name := next((name for name in self._task_columns if has_content(values.get(name))), None):
+                raise InvalidInputError(
+                    f"has a value in the column {name!r}, which is named like a task, so it is not "
+                    "unlabelled text; give that column the name of the task's target, such as 'label'"
                 )
             if find_second_text(values):
                 raise UnlabelledExampleError(

@@ -19,6 +19,8 @@ MAX_LENGTH_RATIO = 2
 
 _LANGUAGE_TAG_PATTERN = re.compile(r"([a-z]{2,3})(?:[-_][a-z0-9]{2,8})*")
 _PHRASE_PATTERN = re.compile(rf"[^\W\d]\W{{0,9}} \W{{0,9}}[^\W\d]|[{UNSPACED_LETTERS}]|[^\W\d][.!?]\Z")
+# Thai and Lao have no full stop.
+_UNPUNCTUATED_PATTERN = re.compile(r"[\u0e00-\u0eff]")
 _COLUMN_NAME_PATTERN = re.compile(r"[\w.-]*\w(?: \w+)?")
 
 
@@ -84,7 +86,8 @@ def _is_parallel(row: list[str]) -> bool:
     # Chinese has few characters, and Hindi has many bytes.
     lengths = [sorted(map(len, row)), sorted(len(cell.encode(errors="replace")) for cell in row)]
     is_similar = any(longer <= MAX_LENGTH_RATIO * shorter for shorter, longer in lengths)
-    return is_similar and ends_sentence(row[0]) == ends_sentence(row[1])
+    has_same_ending = ends_sentence(row[0]) == ends_sentence(row[1])
+    return is_similar and (has_same_ending or _UNPUNCTUATED_PATTERN.search("".join(row)) is not None)
 
 
 def _find_language(name: str) -> str:

@@ -81,9 +81,12 @@ def describe_text_names(schema: RowSchema) -> str:
 
 
 def normalize_column_name(name: str, schema: RowSchema = BASIC_SCHEMA) -> str:
-    name = name.strip().lower()
-    # Stored indexes of other models were read without this.
-    return name.replace(" ", "_").replace("-", "_") if schema.text_names else name
+    # Stored indexes of other models distinguish spaces, hyphens and underscores.
+    return name.strip().lower() if schema == BASIC_SCHEMA else convert_to_column_name(name)
+
+
+def convert_to_column_name(name: str) -> str:
+    return name.strip().lower().replace(" ", "_").replace("-", "_")
 
 
 def decode_line(line: bytes) -> str:

@@ -1,19 +1,24 @@
 """A text with one label, or with any number of labels."""
 
 import contextlib
+import functools
 from decimal import Decimal
 
 from guildhall.data.annotations import find_second_text, require_one_text
 from guildhall.data.cells import convert_to_string, get_text, has_content
 from guildhall.data.documents import Document, Example
 from guildhall.data.readers.base import ExampleReader, Fit
-from guildhall.data.rows import LABEL_SPELLING_NAMES, Values
+from guildhall.data.rows import COLUMN_NAMES, LABEL_SPELLING_NAMES, Values, convert_to_column_name
 from guildhall.data.spans import is_span_list
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import RowSchema
 
 # doccano joins labels with "#".
 LABEL_SEPARATORS = (",", ";", "|", "#", "\n", "\t", " ")
+# An index stores the names of a model's columns with each segment.
+MAX_FLAG_COLUMNS = 256
+
+_FLAGS = {"0": False, "0.0": False, "false": False, "1": True, "1.0": True, "true": True}
 
 
 class LabelReader(ExampleReader):
@@ -68,11 +73,11 @@ class LabelSetReader(ExampleReader):
     list_type = "labels"
 
     def get_schema(self) -> RowSchema:
-        return RowSchema(column_names=("labels",))
+        return RowSchema(column_names=("labels", *self._flag_columns))
 
     def rate_row(self, values: Values) -> Fit:
         if not (names := _list_label_columns(values)):
-            return Fit.NONE
+            return Fit.POSSIBLE if self._has_flags(values) else Fit.NONE
         if is_span_list(values[names[0]]) or find_second_text(values):
             return Fit.MISMATCH
         return Fit.TYPICAL if names[0] == "labels" or isinstance(values["label"], list) else Fit.POSSIBLE
@@ -84,10 +89,12 @@ class LabelSetReader(ExampleReader):
         return "labels" if has_content(values.get("labels")) else "label" if is_long else ""
 
     def read_row(self, values: Values) -> Document | None:
-        if not (names := _list_label_columns(values)):
+        if not (names := _list_label_columns(values)) and not self._has_flags(values):
             return None
         require_one_text(values)
-        label_sets = {self._find_label_indexes(values[name], name) for name in names}
+        label_sets = {self._find_label_indexes(values[name], name) for name in names} or {
+            self._read_flags(values)
+        }
         if len(label_sets) > 1:
             raise InvalidInputError("label and labels differ; rename the column that is not the target")
         return Document(get_text(values), self.task_index, label_indexes=label_sets.pop())
@@ -104,6 +111,25 @@ class LabelSetReader(ExampleReader):
 
     def create_key(self, passage: Document) -> bytes:
         return b"%b\n%a" % (super().create_key(passage), passage.label_indexes)
+
+    @functools.cached_property
+    def _flag_columns(self) -> tuple[str, ...]:
+        """The name of each label's own column, unless two are equal or one has another meaning."""
+        names = tuple(map(convert_to_column_name, self.task.labels))
+        is_distinct = len({*names, *COLUMN_NAMES, "labels"}) == len(names) + len(COLUMN_NAMES) + 1
+        return names if is_distinct and len(names) <= MAX_FLAG_COLUMNS else ()
+
+    def _has_flags(self, values: Values) -> bool:
+        return any(str(values.get(name)).strip().lower() in _FLAGS for name in self._flag_columns)
+
+    def _read_flags(self, values: Values) -> tuple[int, ...]:
+        flags = [_FLAGS.get(str(values.get(name)).strip().lower()) for name in self._flag_columns]
+        if None in flags:
+            raise InvalidInputError(
+                f"has a column for some labels of task={self.task.name!r}, but no 0 or 1 in the column "
+                f"{self._flag_columns[flags.index(None)]!r}; fill it, or list the labels in 'labels'"
+            )
+        return tuple(index for index, flag in enumerate(flags) if flag)
 
     def _find_label_indexes(self, value: object, column_name: str) -> tuple[int, ...]:
         items = value if isinstance(value, list) else [value]

@@ -11,7 +11,7 @@ from guildhall.data.documents import Document, Example, LongExampleError, Reject
 from guildhall.data.names import list_numbers
 from guildhall.data.readers.base import ExampleReader, Fit, fold_text
 from guildhall.data.readers.labels import LabelReader, get_single_label
-from guildhall.data.rows import Values
+from guildhall.data.rows import Values, convert_to_column_name
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import RowSchema
 
@@ -245,7 +245,7 @@ def _find_score_column(values: Values) -> str:
 
 
 def _list_language_columns(task: Task) -> tuple[str, ...]:
-    return tuple(tag.lower().replace("-", "_") for tag in task.languages or ())
+    return tuple(map(convert_to_column_name, task.languages or ()))
 
 
 def _normalize_tag(tag: str) -> str:
