@@ -31,7 +31,7 @@ The direction of the [label test](label-test.md) was the whole trunk. With sever
 | Correct targets | 0.0 | 0.3 | 0.3 | 1.2 | -0.5 |
 | Wrong targets | 1.2 | 1.5 | 4.0 | 3.3 | 3.1 |
 
-Shuffled tags had the product of uniform ones, because both are clipped. A member that tags nothing had 0.0, so the test misses it.
+Shuffled tags had the product of uniform ones, because both are clipped.
 
 The service cannot know a protected member's task. With one pooled gap, wrong tags would count as half wrong. With the smallest gap, a tenth of wrong pairs would count as a third.
 Testing one head per step needs no new field, but has as many times the variance as there are heads. So each head gets its own controls, and the leader sends factors that equalize their gaps. The step records them.
@@ -42,6 +42,9 @@ What the first version got wrong:
 - **Weak heads never reached a discount.** Their samples had a weight of 0.03, so the standings' prior outweighed their whole horizon. The leader now writes forgotten evidence again, which extends the horizon up to twelve times.
 - **That horizon delayed a head that became testable late,** because its wrong targets had counted as correct. It now restarts. Shuffled tags then reached a discount of 97% by step 75 instead of 100.
 - **A score above the random controls' cleared shuffled pairs** in about a third of the steps, since the controls pool tasks. The score must now also be positive.
+- **The direction was mostly biases.** With adapters on all linear layers, MiniLM's gaps fell to 0.07 for tagging and 0.15 for the others, and no head was tested in 40 steps. The biases that hold the labels' frequencies had over nine tenths of the direction's norm.
+  With only the matrices, each weighted by its inverse squared norm, the same weights gave 0.91 for tagging and 0.83 for multi-label. The embedding head has no matrix, and had shared its first second moment with heads of larger gradients.
+  With its own, the three gaps together were about 0.45 after the division among the heads.
 
 A frozen language model head has no direction, and the product [would not separate](masked-tokens.md#random-words) shuffled text from an unknown language. Such text is not tested.
 
@@ -49,8 +52,33 @@ A frozen language model head has no direction, and the product [would not separa
 
 ## Pay
 
-With the stand-in and the members of the example with three professions, without a cluster, shuffled tags earned 39% of an honest member's amount in a first month of 125 steps, and 17% in one of 300.
-Shuffled pairs earned 15 and 6%. Both were discounted by 99% from step 80 on. That run had a floor of 1,024.
+`experiments/task_pay.py` ran protected members with MiniLM and 700 to 800 public rows each, without a cluster, once per table. Pay is in percent of the median honest member's, in a first month. The targets were at most 20% for wrong data, and a spread of 25% among equal members.
+
+| Nine members, quotas of 64, 100 steps | Honest | Shuffled targets | Score per honest sample, millionths |
+| --- | --- | --- | --- |
+| Tagging | 100, 100 | 13 | 271 |
+| Multi-label | 100, 100 | 12 | 332 |
+| Pair embeddings | **71, 60** | 18 | 81 |
+
+The wrong members had a discount of 72 to 99% in steps 30 to 39, and of 99% from then on. No honest member was discounted. Members of one kind met the target, but translators earned too little beside the others.
+A larger weight on their loss would have fitted one data set, and would change their first second moment, so we left it.
+
+| Six taggers, quotas of 48, 60 steps | Pay | Score per sample, millionths |
+| --- | --- | --- |
+| Four with whole sentences | 100 | 1,206 to 1,265 |
+| The first third of each sentence | **100** | 962 |
+| No entity tagged | 0 | -736 |
+
+**A wrong guess: that a loss summed over tokens makes pay follow tokens.** The norm limit counts samples, and clips the longer rows more. The settlement then pays rates within a third of the median equally, and at most 120%.
+Paying for tokens needs a token count in each entry, which a protected node would report unverified, or samples packed to one length. Neither was built.
+The same count would keep an archive from being classed as slow: on a cluster with MiniLM, one with 256 tokens per sample supplied 64% as many samples as three members with short rows in 40 steps. With the stand-in it supplied as many.
+
+With the stand-in and the members of the example with three professions, before the change of the direction, shuffled tags earned 39% in a first month of 125 steps, and 17% in one of 300. Shuffled pairs earned 15 and 6%.
+
+## Existing models
+
+Before and after the refactoring, the reference model and one with masked tokens had the same digests, and the same bits in a visit, a score, a probe and a curvature direction.
+The best of three alternating runs took 0.87 and 0.85 ms for a visit, 0.36 and 0.33 for a score, and 14.2 and 14.6 for a probe. The worst runs were up to 90% slower, on a busy machine. The reference workload itself was not compared for this change alone.
 
 ## Noise floors
 
@@ -75,7 +103,15 @@ Each cell is one run, with 145 to 1,119 such tokens. The column without noise co
 | Stand-in, causal | 32 | 8 x 512 | 44 | 3.3 (0.8) | |
 | | 12 | 4 x 512 | | 1.2 (1.6) | |
 | MiniLM, tagging | 14 | 8 x 256 | 32 | 3.4 (2.9) | |
+| MiniLM, multi-label | 14 | 8 x 256 | | 9.4 (11.4); detector 3.9 (2.4) | |
+| MiniLM, pair labels | 48 | 8 x 192 | | 4.6 (4.7) | |
+| MiniLM, scores | 40 | 8 x 192 | | 2.2 (1.4) | |
+| MiniLM, embeddings | 24 | 8 x 192 | | 2.2 (1.4) | |
+| DistilBERT, masked | 14 | 8 x 128 | 26 | 3.3 (2.9) | |
 | Pythia-14m, causal | 12 | 8 x 256 | 20 | 3.6 (2.8) | |
+
+The pretrained models had adapters on all linear layers, and atoms from only three contexts. Their runs are shorter than the 1,024 steps of the measurements for classification, and had one quota, so they are weaker evidence.
+The pursuit has no calibrated threshold, which explains the high figures for absent members. Models that mix kinds were not decoded.
 
 **A wrong guess:** after the runs with 32 tokens, we gave every kind the lower floor. Short rows then exceeded the target of 5% for tagging, so the stand-in has the higher floor for it, and for pair labels.
 A floor of 256 would have saved small cooperatives much time, but gave 5.1% (1.4) for the causal stand-in with 4 short rows.

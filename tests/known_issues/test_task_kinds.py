@@ -1,0 +1,30 @@
+"""See docs/task-kinds.md."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.data.synthetic import create_probe
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.traversal import run_visit
+from guildhall.learning.update import build_update
+from guildhall.models.factory import build_model
+from tests.support.task_kinds import MIXED_SPEC
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the norm limit counts samples, not tokens")
+def test_visit_with_a_third_of_the_tokens_scores_at_most_half():
+    model, policy = build_model(MIXED_SPEC), TrainingPolicy()
+    weights, rows = model.initial_weights, create_probe(MIXED_SPEC, 0, 1, 256)
+    _, pool_gradient = LossEvaluator(model, rows[128:]).compute_gradient(weights)
+    # As in early training, the scale puts every update at its norm limit.
+    scale = np.full_like(weights, 1e4)
+
+    def compute_score(visit):
+        gradient = run_visit(model, weights, visit)
+        return -pool_gradient @ build_update(gradient, scale, policy, policy.learning_rate, len(visit), 1024)
+
+    short_visit = replace(rows[:128], lengths=rows.lengths[:128] // 3)
+    assert compute_score(short_visit) <= compute_score(rows[:128]) / 2
