@@ -75,7 +75,7 @@ def test_store_with_a_frame_in_a_digest_opens_and_is_repaired_after_damage_at_an
 @pytest.mark.parametrize("damage", DAMAGE_FUNCTIONS)
 def test_member_index_with_damage_at_any_offset_is_discarded(tmp_path, damage):
     index = MemberIndex(tmp_path)
-    index.write_segment(1, "hash", TransposedSegment([], 1), [MemberBlock(steps=[1, 2])])
+    index.write_segment(1, "hash", TransposedSegment([], 1), [MemberBlock(step_mask=b"\x60")])
     (path,) = tmp_path.glob("member-index-*/*")
     data = path.read_bytes()
     for offset in range(len(data)):

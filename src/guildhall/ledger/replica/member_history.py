@@ -148,10 +148,11 @@ def _iterate_rows(history: History, versions: range, request: messages.GetMember
 def _iterate_indexed_rows(header: IndexHeader, block: MemberBlock, versions: range) -> Iterator[_Row]:
     data = decode_entries(block.entries).tobytes()
     change_steps = list(header.workers_by_step)
-    for step, offset in zip(block.steps, range(0, len(data), ENTRY_DTYPE.itemsize), strict=True):
-        if step + 1 in versions:
+    offsets = range(0, len(data), ENTRY_DTYPE.itemsize)
+    for step_offset, offset in zip(block.list_step_offsets(), offsets, strict=True):
+        if (step := change_steps[0] + step_offset) + 1 in versions:
             workers = header.workers_by_step[change_steps[bisect.bisect(change_steps, step) - 1]]
-            scale = header.step_scales[step - change_steps[0]]
+            scale = header.step_scales[step_offset]
             yield _Row(step, data[offset : offset + ENTRY_DTYPE.itemsize], workers, scale)
 
 

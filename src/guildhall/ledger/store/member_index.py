@@ -33,10 +33,14 @@ _ROW_DTYPE = np.dtype((np.void, ENTRY_DTYPE.itemsize))
 class MemberBlock(Struct, frozen=True, array_like=True):
     """One member's part of one segment."""
 
-    steps: list[int] = []
-    # The output of encode_entries, with one row per step.
+    # One bit for each step of the segment, which is set if the member has an entry.
+    step_mask: bytes = b""
+    # The output of encode_entries, with one row per set bit.
     entries: bytes = encode_entries(np.zeros(0, ENTRY_DTYPE))
     profiles: list[Profile] = []
+
+    def list_step_offsets(self) -> list[int]:
+        return np.flatnonzero(np.unpackbits(np.frombuffer(self.step_mask, np.uint8))).tolist()
 
 
 class IndexHeader(Struct, frozen=True, array_like=True):
@@ -62,13 +66,11 @@ class TransposedSegment:
     def __init__(self, steps: Iterable[tuple[StepRecord, Entries]], member_count: int) -> None:
         self.workers_by_step: dict[int, tuple[str, ...]] = {}
         self.step_scales: list[StepScale] = []
-        self._steps = np.zeros(STEPS_PER_SEGMENT, np.int64)
         self._rows = np.empty((member_count, STEPS_PER_SEGMENT), _ROW_DTYPE)
         self._has_row = np.zeros(self._rows.shape, bool)
         self._profiles: defaultdict[str, list[Profile]] = defaultdict(list)
         workers = None
         for column, (record, entries) in enumerate(steps):
-            self._steps[column] = record.step
             self.step_scales.append(measure_step(entries, record.batch_size))
             self._rows[entries["member_index"], column] = entries.view(_ROW_DTYPE)
             self._has_row[entries["member_index"], column] = True
@@ -80,7 +82,7 @@ class TransposedSegment:
     def create_block(self, member_index: int, member_id: str) -> MemberBlock:
         has_row = self._has_row[member_index]
         entries = self._rows[member_index, has_row].view(ENTRY_DTYPE)
-        return MemberBlock(self._steps[has_row].tolist(), encode_entries(entries), self._profiles[member_id])
+        return MemberBlock(np.packbits(has_row).tobytes(), encode_entries(entries), self._profiles[member_id])
 
 
 class MemberIndex:
