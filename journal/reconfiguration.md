@@ -119,5 +119,8 @@ With `--fault-rounds 14`, 14 changes each had a kill, a pause, an empty or old d
 Each removed replica was then started again, the former voters on the disks that they had as voters, and none served. A kill of all replicas stopped commits for 8 and 12 s. 11 of 34,973 requests failed, all during faults that permit an outage.
 Of the checks on 54,089 operations, only that of the validation draw's size failed. Its bound was outdated then, and the run was not verified again after its correction.
 
+A later run with 12 of the 20 members protected, through a second cohort with `is_protected = true` (2b347b79), was **valid**: 37,980 operations, 1,159 steps and no failed request. The kills of all replicas stopped commits for 7.2 and 10.4 s.
+One restart on an old disk stopped them for 6.5 s. It came in the second between the removal of the old etcd member and the start of the new one, when the other two were the only quorum.
+
 A running cluster of 0.4.0 was upgraded, grown to five replicas, shrunk to one old and two new ones, and restarted in turn. Its audit extends the earlier export.
 A backup of it was then restored, and a replica moved again.
