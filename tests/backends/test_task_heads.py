@@ -6,7 +6,7 @@ import torch
 
 from guildhall.backends.selection import bind_losses
 from guildhall.config import SyntheticSource
-from guildhall.data.batch import decode_batch, encode_batch
+from guildhall.data.batch import NO_TARGET, decode_batch, encode_batch
 from guildhall.data.kinds import get_kind
 from guildhall.data.synthetic import SyntheticDataset, create_probe, create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
@@ -101,3 +101,17 @@ def test_vetoes_are_decided_in_float64():
     evaluator = LossEvaluator(model, create_probe(MIXED_SPEC, 0, 1, 32))
 
     assert evaluate_probe(evaluator, model.initial_weights).logit_error == np.inf
+
+
+@each_task
+def test_single_sample_of_one_token_has_a_finite_loss_gradient_and_curvature(spec, task_index):
+    """Such a sample may have no target, and such a visit no negative."""
+    model, batch = build_model(spec), create_probe(spec, 0, task_index, 1)
+    batch.lengths[:], batch.tokens[:, 1:] = 1, 0
+    if spec.tasks[task_index].kind == "token-tagging":
+        batch.targets[:] = NO_TARGET
+    passes, weights = bind_losses(model, batch, np.ones(1)), model.initial_weights
+
+    results = *passes.compute_gradient(weights), passes.draw_curvature_direction(weights, 0)
+
+    assert all(np.isfinite(each).all() for each in (*results, run_visit(model, weights, batch)))
