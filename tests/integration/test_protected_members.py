@@ -58,10 +58,10 @@ def test_protected_members_train_exactly_and_are_skipped_only_without_a_custodia
         )
         small_step = wait_for_reason(cluster, "member-005", None, start_step).step
         start_step = max(edit_profile(cluster, each) for each in ("member-003", "member-004"))
-        wait_for_reason(cluster, "member-005", None, start_step)
+        active_step = wait_for_reason(cluster, "member-005", None, start_step).step
 
         cluster.kill_process("custodian-0")
-        wait_for_reason(cluster, "member-005", None, wait_for_steps(cluster, 3))
+        standby_step = wait_for_reason(cluster, "member-005", None, wait_for_steps(cluster, 3)).step
         cluster.kill_process("custodian-1")
         outage_step = wait_for_reason(cluster, "member-005", "no_custodian", wait_for_steps(cluster, 3)).step
         run = RecordedRun(cluster, spec)
@@ -88,4 +88,8 @@ def test_protected_members_train_exactly_and_are_skipped_only_without_a_custodia
     ] * 6
     invalid_entries = [entry for entry in run.list_entries() if entry.reason == "invalid"]
     assert [entry.member_id for entry in invalid_entries] == len(CORRUPTIONS) * [FAULTY_MEMBER_ID]
-    assert len({step.epoch for step in run.steps[recovered_entry.step :]}) == 1
+    # Only the change to the standby may abort steps, and it repeats them with every member.
+    assert run.steps[recovered_entry.step].epoch == run.steps[active_step].epoch
+    assert run.steps[active_step].epoch + 1 >= run.steps[standby_step].epoch == run.steps[-1].epoch
+    reasons = {entry.reason for step in run.steps[active_step : standby_step + 1] for entry in step.entries}
+    assert "no_custodian" not in reasons
