@@ -199,6 +199,7 @@ def test_step_without_a_grace_period_waits_for_the_silence_timeout(
     silence_seconds, silence_fraction, expected_seconds
 ):
     worker = create_worker()
+    worker.run_step()
     fields = {"silence_seconds": silence_seconds, "silence_fraction": silence_fraction}
     start_step(worker, LINKS[:3], grace_fraction=0, **fields)
     worker.advance_time(expected_seconds - 0.02)
@@ -209,6 +210,7 @@ def test_step_without_a_grace_period_waits_for_the_silence_timeout(
 
 def test_node_that_returned_soon_after_a_silence_timeout_is_awaited_longer():
     worker, fields = create_worker(), {"grace_fraction": 0, "silence_seconds": 0.2, "silence_fraction": 0}
+    worker.run_step()
     for expected_reason in Reason.LATE, Reason.NONE:
         start_step(worker, LINKS[:1], **fields)
         worker.advance_time(0.6)

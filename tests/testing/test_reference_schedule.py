@@ -34,8 +34,8 @@ def test_batch_that_no_nearby_member_can_fill_may_be_too_small_but_not_too_large
     assert [rule for rule, _ in violations] == expected_rules
 
 
-@pytest.mark.parametrize(("step", "is_legal"), [(8, False), (16, True)])
-def test_period_above_four_is_at_most_half_of_the_steps(step, is_legal):
+@pytest.mark.parametrize(("step", "exponent", "is_legal"), [(28, 1, True), (28, 2, False), (32, 2, True)])
+def test_period_is_at_most_two_in_the_first_steps(step, exponent, is_legal):
     node_ids = {f"member-{index}": [f"node-{index}"] for index in range(24)}
     genesis = decode_record(create_genesis(node_ids, target_batch_size=48).record)
     schedule = ReferenceSchedule()
@@ -44,7 +44,7 @@ def test_period_above_four_is_at_most_half_of_the_steps(step, is_legal):
     entries["member_index"], entries["reason"], entries["period_exponent"][0] = (
         range(24),
         Reason.NODE_ERROR,
-        3,
+        exponent,
     )
     violations = schedule.check_step(replace(genesis, step=step, events=()), entries)
     assert (ScheduleRule.PERIOD not in dict(violations)) == is_legal

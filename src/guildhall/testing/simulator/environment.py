@@ -28,8 +28,13 @@ _CONSTANTS: dict[str, dict[str, float]] = {
     "ledger": {"STEPS_PER_SEGMENT": 8, "RECENT_STATE_COUNT": 2},
     # Steps are planned ahead.
     "orchestrator": {"RATE_WINDOW_SIZE": 3},
-    # A step of five members closes without one of them.
-    "scheduling": {"VISITS_PER_OVERDUE_VISIT": 4, "GRACE_VISIT_COUNT": 5},
+    # A step of five members closes without one of them, and a few visits suffice as evidence.
+    "scheduling": {
+        "VISITS_PER_OVERDUE_VISIT": 4,
+        "GRACE_VISIT_COUNT": 5,
+        "PRIOR_VISIT_COUNT": 64,
+        "NEAR_VISIT_COUNT": 4,
+    },
     # Sums have several slices, and probes and draws are divided among jobs and hosts.
     "dataplane": {"MIN_SLICE_BYTES": 4, "SEGMENT_BYTES": 1 << 26},
     "scoring": {"MULTIPLICATIONS_PER_JOB": 1, "MIN_SAMPLES_PER_JOB": 4, "MIN_DRAW_JOBS_PER_HOST": 2},
