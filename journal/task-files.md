@@ -91,4 +91,19 @@ These were read without an invalid row. CoNLL and `tokens` gave one digest, as d
 | STS benchmark, and Philip May's machine translations of it | Cer et al. | Scores CC BY-SA 4.0, texts under their sources' terms |
 | WikiText-2, of Merity et al. | | Not stated in the copy that we read |
 
-No real export of doccano, Label Studio or a translation tool was read. Those tests follow the tools' documents and issue threads.
+Other projects' test files were read too. Of 27,349 sentences in 18 public CoNLL files, 4 were invalid for a line with one column. OmegaT's 67 TMX files, which include the TMX compliance kit, gave 656 pairs;
+the other 25 units lack a second language or have more than two. doccano's 15 import fixtures and 3 exports of Label Studio's converter gave rows or errors as designed.
+No real export of spans from Label Studio was available, so those tests follow its documents and issue threads.
+
+## The example
+
+`examples/three_professions/run.py` has eleven protected members with 2,500 rows each, and trains the stand-in for 400 steps. Pay is in percent of the best-paid clinic's.
+
+| Label test | Archives | Clinics and translators | Random tags | Shuffled pairs |
+| --- | --- | --- | --- | --- |
+| None for the new kinds, 100 steps | 115 to 118 | 100 | 62 | 62 |
+| The first, 125 steps | 120 | 100 | 52 | 42 |
+| The second, three runs | 120 | 97 to 100 | 0 | 4 to 5 |
+| The final one, three runs | 120 | 100 | 0 to 3 | 0 to 3 |
+
+The archives are at `max_rate_percent`, so that limit, and not the weights of the losses, keeps the kinds within 25% of each other. The first two rows have the default `max_quota`, and the others 64.

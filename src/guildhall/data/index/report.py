@@ -81,8 +81,8 @@ def _describe_files(catalog: Catalog) -> Iterator[str]:
             yield f"{path}: refused{extent}: {state.problem}"
         if count := state.row_counts.unlabelled:
             cause = "have no label, and the model has no task for unlabelled text"
-            if catalog.spec.has_text_task:
-                cause = "have two texts, but no label or score that a task reads"
+            if catalog.spec.has_task_heads:
+                cause = "have no target that a task reads; run `guildhall node data --left-out`"
             yield f"{path}: {count:,} rows {cause}"
         if count := state.row_counts.too_long:
             yield (
