@@ -43,7 +43,8 @@ Equal niceness was the exception, and a second set of runs confirmed it. With ag
 
 The last column differs from its row in one more setting on links: one job per probe in the first row, and the pacing below in the third.
 Our explanation is untested: a task of low weight that shares a core with a busy scorer or worker waits about 30 ms for each time slice, and one such visit ends the step.
-The launcher applies this only on a host with at least 256 agents, and a local cluster gets a worker per 24 members, up to one per two cores. **Neither helps a deployment whose nodes have their own machines.**
+Only 2,000 agents with the small model were measured this way, and [400 with MiniLM](encoder-products.md#at-full-size) gained nothing. So the launcher applies it only on a host with at least 1,000 agents.
+A local cluster gets a worker per 24 members, up to one per two cores. **Neither helps a deployment whose nodes have their own machines.**
 
 ## The order of requests
 

@@ -82,3 +82,22 @@ CPU time on a busy Ice Lake machine, old and new alternately.
 | Large visits in chunks of 384 tokens | 282 against 285 ms | Dropped |
 | One cache of frozen layers per host | Calculated: 4% of the first 20 steps, and nothing later | Not built |
 | Caching the first adapted layer's frozen projections | Calculated: 3%, for four times the cache | Not built |
+
+## At full size
+
+Release 0.4.0 and commit fbe31857 ran each workload once, for 45 s on 32 Zen 3 threads, without the recomputation. That is 8 to 11 steps, where the benchmark asks for 20, so one step changes a rate by a tenth.
+
+| | `minilm.toml`: 0.4.0 | fbe31857 | `protected-minilm.toml`: 0.4.0 | fbe31857 |
+| --- | --- | --- | --- | --- |
+| Steps per second | 0.24 | 0.18 | 0.24 | 0.22 |
+| CPU seconds per step: agents, scorers, workers | 51, 49, 3.3 | 55, 50, 3.7 | 69, 29, 3.7 | 70, 30, 3.5 |
+| Applied samples per step | 1,928 | 1,852 | 1,907 | 2,176 |
+| Longest commit gap, s | 8.8 | 14.1 | 5.9 | 8.8 |
+| Read p99, ms | 183 | 1,603 | 66 | 63 |
+| Healthy members below 95% of the steps | At least 2 | 1 | At least 2 | 1 |
+| Seconds that the cores waited for the host | 7 | 181 | 5 | 11 |
+
+**Neither workload is faster, and all four runs were invalid.** The CPU time is unchanged, and bounds a step at 3.3 s. A quarter of the cores or more are idle, and we did not trace why.
+In each run of fbe31857, one member missed one step, which a run of 20 steps would have allowed. Its cause is unknown. The second column is from a disturbed host.
+
+That commit ran the workers and scorers at [the agents' niceness](dispatch-order.md#the-kernels-scheduler). A step's draw then competes with 400 long visits, so a host with so few agents no longer does that. The workloads were not run again.

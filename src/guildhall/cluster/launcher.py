@@ -26,8 +26,9 @@ from guildhall.system.limits import count_available_cores, describe_error
 
 AGENT_NICENESS = 10
 # On a host with this many agents, the workers and their scorers have the agents' niceness. Steps are then
-# shorter, and the other services answer sooner. See journal/dispatch-order.md.
-MIN_AGENTS_FOR_EQUAL_NICENESS = 256
+# shorter, and the other services answer sooner. No gain was measured with fewer agents, whose visits may be
+# long enough to starve the scorers. See journal/dispatch-order.md.
+MIN_AGENTS_FOR_EQUAL_NICENESS = 1000
 MIN_AGENTS_PER_SHARE = 8
 
 
