@@ -34,17 +34,18 @@ def test_batch_that_no_nearby_member_can_fill_may_be_too_small_but_not_too_large
     assert [rule for rule, _ in violations] == expected_rules
 
 
-@pytest.mark.parametrize(("step", "exponent", "is_legal"), [(28, 1, True), (28, 2, False), (32, 2, True)])
-def test_period_is_at_most_two_in_the_first_steps(step, exponent, is_legal):
-    node_ids = {f"member-{index}": [f"node-{index}"] for index in range(24)}
-    genesis = decode_record(create_genesis(node_ids, target_batch_size=48).record)
+@pytest.mark.parametrize(
+    ("model_step_count", "exponent", "is_legal"),
+    [(28, 1, True), (28, 2, False), (32, 5, True), (63, 6, False), (64, 6, True)],
+)
+def test_period_is_at_most_two_at_first_and_then_the_models_steps(model_step_count, exponent, is_legal):
+    node_ids, step = {f"member-{index}": [f"node-{index}"] for index in range(72)}, 64
+    genesis = decode_record(create_genesis(node_ids, target_batch_size=144).record)
     schedule = ReferenceSchedule()
     schedule.skip_step(genesis)
-    entries = create_entries(24)
-    entries["member_index"], entries["reason"], entries["period_exponent"][0] = (
-        range(24),
-        Reason.NODE_ERROR,
-        exponent,
-    )
+    schedule._model_step = step - model_step_count
+    entries = create_entries(72)
+    entries["member_index"], entries["reason"] = range(72), Reason.NODE_ERROR
+    entries["period_exponent"][0] = exponent
     violations = schedule.check_step(replace(genesis, step=step, events=()), entries)
     assert (ScheduleRule.PERIOD not in dict(violations)) == is_legal
