@@ -40,8 +40,8 @@ What the first version got wrong:
 
 - **The assumed growth of a random update's norm.** It fitted 150 intents. With few classes, two random visits have a cosine of 0.2 to 0.4 instead of 0.06. The controls now measure it with a second visit.
 - **Weak heads never reached a discount.** Their samples had a weight of 0.03, so the standings' prior outweighed their whole horizon. The leader now writes forgotten evidence again, which extends the horizon up to twelve times.
-- **That horizon delayed a head that became testable late,** because its wrong targets had counted as correct. It now restarts. Shuffled tags then reached a discount of 97% by step 75 instead of 100.
-- **A score above the random controls' cleared shuffled pairs** in about a third of the steps, since the controls pool tasks. The score must now also be positive.
+- **That horizon delayed a head that became testable late,** because its wrong targets had counted as correct. It now restarts. Shuffled tags then reached a discount of 97% by step 75 instead of 100, together with the next change.
+- **A score above the random controls' often cleared shuffled pairs,** so they measured only about 65% wrong. The score must now also be positive.
 - **The direction was mostly biases.** With adapters on all linear layers, MiniLM's gaps fell to 0.07 for tagging and 0.15 for the others, and no head was tested in 40 steps. The biases that hold the labels' frequencies had over nine tenths of the direction's norm.
   With only the matrices, each weighted by its inverse squared norm, the same weights gave 0.91 for tagging and 0.83 for multi-label. The embedding head has no matrix, and had shared its first second moment with heads of larger gradients.
   With its own, the three gaps together were about 0.45 after the division among the heads.
@@ -63,6 +63,8 @@ A frozen language model head has no direction, and the product [would not separa
 The wrong members had a discount of 72 to 99% in steps 30 to 39, and of 99% from then on. No honest member was discounted. Members of one kind met the target, but translators earned too little beside the others.
 A larger weight on their loss would have fitted one data set, and would change their first second moment, so we left it.
 
+Two runs of 80 steps had four honest members and one with random targets, with quotas of 96 and up to 1,000 rows, for pair labels and for scores. The honest members earned equally and were never discounted, and the other earned nothing.
+
 | Six taggers, quotas of 48, 60 steps | Pay | Score per sample, millionths |
 | --- | --- | --- |
 | Four with whole sentences | 100 | 1,206 to 1,265 |
@@ -73,7 +75,10 @@ A larger weight on their loss would have fitted one data set, and would change t
 Paying for tokens needs a token count in each entry, which a protected node would report unverified, or samples packed to one length. Neither was built.
 The same count would keep an archive from being classed as slow: on a cluster with MiniLM, one with 256 tokens per sample supplied 64% as many samples as three members with short rows in 40 steps. With the stand-in it supplied as many.
 
-With the stand-in and the members of the example with three professions, before the change of the direction, shuffled tags earned 39% in a first month of 125 steps, and 17% in one of 300. Shuffled pairs earned 15 and 6%.
+With the stand-in and the members of the example with three professions, before the change of the direction, shuffled tags earned 39% in a first month of 125 steps, and 17% in one of 300. Shuffled pairs earned 15 and 6%. [The manual](../docs/data.md) has the final example's results.
+
+No run with a pretrained model reached convergence or had honest members with noisy targets, so false discounts are unmeasured there. The pay for random words of a language model task was not measured.
+A visit holds the states of 64 embedding pairs at once, which we estimate at 2 GB for MiniLM if every text has 256 tokens.
 
 ## Existing models
 
