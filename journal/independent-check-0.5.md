@@ -40,3 +40,66 @@ that it [can blame other members](bug-undefined-sum.md).
 - Rule 3 makes amounts depend on `update_norm`, which nothing recomputed. The recomputation now does, to 0.1%, or to a factor of 3 for the custodian's estimate.
 - The simulator counted a member as recovered after any skip for its own demand. It now waits for a visit unless no step can meet that demand.
 - The test of random labels went from 4% of honest pay to 20%, because the label test detects them at about step 40 instead of before step 30; they earn 15%. The limit of 4% now applies again from step 50 on.
+
+## The second check: storage, failover and task kinds
+
+Another independent reader checked the changes after commit bacf37f6, on four cores of an overloaded machine. The custodians again traced the seeds of every sum.
+
+| History | Faults | Steps | Requests | Result |
+| --- | --- | --- | --- | --- |
+| Two worker hosts, 10 protected members of 16, and five month closes 0.1 s before a power loss, a host's loss, or an empty, old or corrupt disk | 11 | 564 | 12,934 | No violation |
+| Five replicas, six further task kinds, five types of rule and four such closes | 8 | 53 | 10,050 | No violation |
+| 250 reads/s during partitions of etcd's leader in each direction, a slow replica beside a paused one, and six closes | 12 | 403 | 35,929 | No violation |
+| Seven interrupted changes of the replicas, while 44 months were settled | 7 | 599 | 14,612 | No violation, and each voter had all 44 files |
+
+The second and third released 466 sums with 827 shares, and repeated 9 steps. No mask seed or noise seed occurred twice.
+
+These scenarios used the commands and the Python client, and had no recorded history:
+
+| Scenario | Result |
+| --- | --- |
+| An upgrade from 0.4.0 with a settled, an ended and an open month, and three more settlements | The audit extended the export of 0.4.0. |
+| On every replica of that ledger at once: deleted or altered settlement files, damaged delta bases, and no snapshot at all. Then each disk was emptied in turn. | Four settlements, and the balances and entries at 17 versions, were unchanged. |
+| A restore of its backup, with a damaged delta base and after an interrupted update | The same, and `month reproduce` confirmed all four. |
+| Files for tagging, embeddings and a language model, with 82 profile edits, kills, and a model change that reorders tasks and labels; once with only consenting nodes, and once with protected ones | No entry of 432 steps contradicted its profile. Without noise, an excluded task's head kept its bits. `entry verify` confirmed 38 entries. |
+| The pause on convergence with task heads and five replicas, two settlements during it, and three crashes that each emptied one or two disks | The pause, the best version, the settlements and a later exclusion survived. |
+| 60,000 mutated steps on forked control states, verified by the array code and by the code that it replaced | Both gave the same result, with the same message in all 35,964 refusals. |
+| Visits with one token, no target, or only equal pairs | Finite, and within 6e-7 of float64. No label of a kind other than classification and pair classification was in a reply. |
+| 100 distinct rows repeated by a consenting member, with and without task heads | Discounted by 98% and 99%. |
+
+### Bugs
+
+All were in the choice of a task for a row that names none. Each let the row train under another task, so a rule that excluded its real task had no effect. Reading the code found them, and no fault did.
+
+| Rows | Trained as | State |
+| --- | --- | --- |
+| Entities in `labels`, in a row that has none | No label of the multi-label task | Fixed |
+| A pair whose label is omitted, or under `premise` and `hypothesis` | A translation | Fixed |
+| Columns `en` and `fr`, beside a default task for `en` and `de` | The default task | Fixed |
+| Names beside notes in a table without a header, and addresses under `source` and `target` | Translations | Fixed |
+| Translations in a `.txt` file that the stricter detection then missed, such as Thai ones | Unlabelled text | Fixed |
+| One column per label, or a column named like the task | Unlabelled text | Fixed |
+| Targets in a column of any other name, and tags that mostly lack a prefix | Unlabelled text | A known issue |
+
+A backup whose settlement file is missing cannot be restored, like one that lacks any other asset, although a running ledger recomputes that file.
+
+### Changes to checks and tests
+
+No file in `tests/faults` or `testing/results` changed, and no existing workload.
+
+| Change | Assessment |
+| --- | --- |
+| The schedule check's bound on periods | Stricter before step 32, and twice as loose afterward. It follows a [changed limit](period-pay.md). |
+| A protected score may use another rounding level only if the committed model confirms it | Stricter. Where two members' other levels could cancel, it accepts either. |
+| The references for task heads, the label direction and the initial second moment | Unchanged for a model without task heads |
+| The recording client avoids a silent API server | It records and checks the same, but a fault's read p99 is no longer comparable with earlier runs. |
+| `test_slow_peers` expects avoidance to last 2.5 to 7 s longer | Other exact values, with the same tolerance |
+| `test_supervisor` ignores the configuration's keys | As strict for the order of the initial keys |
+| `test_slow_processes` moved the stalls of 0.1 s to a new test | Looser for those: it no longer checks that the worker returns, and tolerates them in slow steps. |
+| `test_machine_failures` replaced `test_custodian_failover` | Stricter: the same bound for three kinds of machine, and no skip |
+| The custodian's failover may start one epoch | As strict, because it now forbids a skip |
+| A random tagger's export must find one entity instead of two | Only the guard against an empty comparison is weaker. |
+
+### Not checked
+
+Pretrained models with the new kinds, the decoders' results, more than 16 members, separate machines, and upgrades from releases before 0.4.0.
