@@ -49,7 +49,7 @@ We guessed that the 11 workers fell behind because they share their cores with a
 | Both | 2.60, 2.51 | 138, on a noisy host |
 | Both, and 16 workers | | 140, with a quarter more worker CPU time |
 
-**None was kept.** The guess was wrong: at least 32 threads are runnable during 85% of a step. About five of the seven cores are not idle, but spend time that is charged to no role. We did not find where.
+**None was kept.** The guess was wrong: at least 32 threads are runnable during 85% of a step. About five of the seven cores are not idle, but spend time that is charged to no role. We did not find where. A [later profile](step-timeline.md#four-workloads-at-commit-35d6a593) showed that they are idle.
 Only 4 ms lie between the last verdict and the next model.
 
 ## What would halve a rule, and why it was not built

@@ -178,3 +178,14 @@ No function outside the passes takes more than 7% of an agent or a worker. These
 | Decoding weights, and rounding the gradient | 7 | 8 | 2 | |
 | TLS, sockets and framing | 21 | 17 | 24 | 43 |
 | Choosing nodes, and timers | | | 9 | 12 |
+
+### What stands in the way
+
+The [changes that followed](dispatch-order.md) gave about 8.9 steps/s for the reference, 5.1 for `internet.toml`, 4.4 for `protected.toml` and 3.1 for `protected-internet.toml`, in windows of single runs.
+No timeline was taken after them, and only the reference ran with 16 workers.
+
+| Workload | Step, and its target, ms | What bounds it |
+| --- | --- | --- |
+| Reference | 112, 75 | Agents, scorers and workers need 2.8 CPU seconds, of which 1.5 are compiled passes near the multiplication rate. With no idle core, the target leaves 0.7 for the other 1.3, which no function dominates. |
+| `internet.toml` | 197, 150 | Half of the cores are idle. The round trips of 120 to 300 ms need longer periods than the batch has room for. |
+| MiniLM | 4,500, 2,700 | [The products alone take 2,600.](encoder-products.md#problem) A quarter of the cores are idle, and that has not been traced. |
