@@ -131,20 +131,28 @@ The settlement counts that shortfall for the whole period. It matters only if th
 | Bound on periods | Disclosure | 2 | 4 | 16 | 32 | 64 | 128 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Half of the steps so far until step 32, so 8 in step 16 | Protected, seed 1 | 100 | 88 | **0** | **0** | **0** | **0** |
-| 4 until step 32, then the steps so far (kept) | Protected, seed 1 | 100 | **85** | **72** | **86** | **83** | 98 |
+| 4 until step 32, then the steps so far | Protected, seed 1 | 100 | **85** | **72** | **86** | **83** | 98 |
 | The same | Protected, seeds 2 and 3; consenting, seeds 1 to 3 | 100 | 100 | 100 | 100 | 100 | 100 |
+| 2 until step 32, then the steps so far (kept) | Protected, seeds 1 to 3, steps 0 to 128 | 99-100 | 100 | 100 | 100 | 96-100 | 100 |
 
-Cells are settlement weights in steps 0 to 256. The means of three seeds are 91 to 100%, within the target. In steps 128 to 256 alone, all were 99 to 110%. The loss target took 48 to 62 steps.
+Cells are settlement weights, in steps 0 to 256 unless stated. The loss target took 48 to 64 steps. In the last row, the largest steps were 11, 10 and 12, with 39, 61 and 37% of all credit.
+The bound of 4 met the target as a mean of three seeds, at 91 to 100%. We chose 2 all the same, because its cost is a few seconds once, and the other's is a part of a member's first month.
 
-A bound of 2 would probably remove the rest, and costs 7 more waits. A norm limit in proportion to the period would too, but a protected update's limit follows from its noise.
+A dominant step after step 32 would still underpay, and real encoders were not measured. A norm limit in proportion to the period would help, but a protected update's limit follows from its noise.
 The remedy is in the settlement: compare a member's scores with the expected ones of its own steps as a ratio, instead of adding their difference to the median rate. That needs another stored total, and was not built.
 
 ## The first minute with one distant member
 
-After five steps of warm-up, a member at 0.9 s made 15 steps wait in the first 400, and now 11: six at period 4, and steps 32, 64, 128, 256 and 384.
-Giving a clearly distant member its period after three visits instead of eight saved three, and the bound above one.
-Each wait costs about 0.8 s, so at 8 steps/s no schedule with this bound leaves more than 85% of the first minute, or 75% of the first 30 s. Afterward it leaves 95%.
-Period 16 from step 0 would leave 89%, but pays as the first row above. [The deadline's entry](step-deadline.md#measurements) has the measured rates.
+The target is 85% of the reference rate in the first minute, with one member at 0.9 s. Each wait costs about 0.8 s, so at 8 steps/s it allows 11 waits after the five steps of warm-up.
+Giving a clearly distant member its period after three visits instead of eight saved three of them.
+
+| Bound before step 32 | Waits in the first minute | Straggler model, of 8.07 steps/s |
+| --- | --- | --- |
+| Half of the steps so far, also later; periods after eight visits | 15 | |
+| 4 | 11 | 6.58, 6.62, each with a hedge of one such visit |
+| 2 (kept) | 17 | 6.12, 6.12 |
+
+So the kept bound misses the target, at 76%, and leaves 95% from step 128 on. The settlement above would allow period 16 from step 0, which leaves 89% by calculation.
 
 ## One budget
 

@@ -67,6 +67,8 @@ With a new node in every step, every failure of any node cost a hedge. Ten worke
 - **That 10,000 passing seeds leave no liveness failure.** The next 10,080 had two, which are now tests. In seed 703645, a member with earlier overruns was skipped as slow when its route became longer.
   In seed 706276, an agent left its worker because another worker sent an outdated route. An agent now keeps the routes of all connected workers.
 
+`workloads/internet.toml` is now bounded by the room in the fullest step, in which all periods are due. Periods of 4, 8 and 16 for round trips of 120, 200 and 300 ms would need twice that room, and so a batch that may vary. That was not tried.
+
 ## One machine
 
 On 32 cores with AVX-512, a step takes 87 ms and 2.05 CPU seconds, so a quarter of the cores' time is idle. Twice the rate of a440644 would take 89% utilization.

@@ -75,11 +75,13 @@ A step that lacks more than 1% of its visits uses the same timeout, which replac
 The first version followed the steps and the visits' durations. On four busy cores, a visit of 4 or 16 members exceeded its usual time by up to 0.4 s, mostly by computing, so the timeout never fell below a second.
 Pongs of 12 members there were delayed by at most 0.13 s. In that valid run of 90 s, a step with a stopped node took 1.0 to 1.2 s in the first 30 steps, and 0.35 to 0.68 s afterward.
 
+A node's own shortest ping extends its timeout, and a node that has never answered gets `min_deadline_seconds`. Without that, the simulator skipped the distant standby of a nearby node.
+
 The price is a slow start: three members at 10 steps/s need a minute to halve it. A fixed lower bound would be quicker, and would skip healthy members on hosts that stall.
 
 ## Measurements
 
-With 400 members of one node, the straggler model gives 8.0 to 8.1 steps/s, and 8.1 without stragglers. With one member at 0.9 s, it gives 6.6 in the first minute.
+With 400 members of one node, the straggler model gives 8.0 to 8.1 steps/s, and 8.1 without stragglers. With one member at 0.9 s, it gives 6.1 in the first minute, because of the [bound on early periods](period-pay.md#the-first-minute-with-one-distant-member).
 
 ## Hedges on links
 
