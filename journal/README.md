@@ -129,6 +129,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Exports and the dashboard](exports-and-dashboard.md) | A model class for transformers, pinned revisions, and the URL as the only selection |
 | [Warm-up and deadlines](warm-up-and-deadlines.md) | When a worker may train, limits that follow the model, and a budget for each member's delays |
 | [Model changes](model-changes.md) | One atomic commit up to a checkpoint, and which rules and weights carry over |
+| [Task heads](task-heads.md) | The adapters and heads of each kind, and how they compare with centralized PEFT |
 | [Task kinds](task-kinds.md) | One readout per kind, the label test for several heads, pay, and the noise floors |
 | [Masked tokens](masked-tokens.md) | One mask per sample, a frozen output layer, and why it does not hide the tokens |
 
