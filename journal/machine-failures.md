@@ -29,7 +29,7 @@ A failure loses the step in progress. So the gap is the time since the last comm
 | Whole models after a join | The last step of an epoch had no delta. | It has one. The new worker still sends whole models. | 323, 330 | 121 to 127 |
 | A new leader's first step | Page faults of the duplicate index held the leader. | The standby allocates it when the heartbeat is overdue. | 0.15 to 0.25 s | 0.02 s, on four cores |
 
-The takeover times include about 0.25 s in which the injector searched for the processes to pause.
+The times of paused takeovers include about 0.25 s in which the injector searched for the processes to pause.
 
 **Our first guess was wrong.** We expected whole models to cause the slow first steps. With the stand-in they did not: a takeover's first step took 0.49 s with 287 of them, and 0.41 to 0.73 s without.
 They matter for a large model or a slow link, which we did not measure. Agents had 32.7 MiB with the further copies, and 32.4 without.
@@ -66,7 +66,27 @@ A paused API server gave a read p99 of 1.3 to 1.4 s, but the other server answer
 That client hedges after 250 ms, and 50 of the window's 4,100 reads go to the paused server until then. So the p99 cannot be below about 255 ms.
 
 
+## Results
+
+Gaps between complete steps in seconds, with steps of about 0.42 s and so a target of 2.42 s. All four runs were valid. They did not alternate, and the last two had 16 workers instead of 11. The last two columns have the report's figures, which for the pauses were within 0.03 s of the leader's.
+
+| Fault | a8e1c96b, one run | d4802f72, one run | 9c6fa525, two runs | Their read p99, ms |
+| --- | --- | --- | --- | --- |
+| Pause of the leader's host | 2.39 | 1.94, 2.17, 2.26 | 1.42, 1.56, 1.70, 1.91, 1.97, 2.12 | 270, 277, 288, **411, 489, 523** |
+| Pause of a worker host | **3.65** | 1.69, 1.85 | 1.40, 1.83 | 38, 40 |
+| Pause of the custodian | **2.54** | 1.84 | 1.49, 1.51 | 41, 41 |
+| Kill of the leader's host | 1.83 | 1.17 | 0.93, 0.98 | 176, 189 |
+| Kill of a worker host | **2.76** | 0.67 | 0.88, 1.01 | 39, 40 |
+| Kill of the custodian | 0.90 | 0.61 | 0.82, 0.85 | 42, 42 |
+
+The machine's CPUs waited 99 s for their host in the first run, and 42 and 24 s in the other two calls. With the earlier client, the first run's read p99 was 1,429 ms at the leader's pause. In the last two runs, no step of a timeline skipped any member.
+The next rerun on [many machines](many-machines.md) had no cascade.
+
 ## What remains
 
+- **The read p99 misses 300 ms in half of the leader's pauses.** In the two worst, over 110 reads took 0.3 to 1.3 s. That fits an etcd election that outlasts the client's 250 ms, after which every read is hedged and the retry budget runs out; the election itself was not traced.
+  It starts after three waits in a row: 30 ms for the local read, 30 ms for the logged one, and 40 ms for the probe. Probing from the first stall on would save a third of that, and was not tried.
+- With 10 to 20 members behind the benchmark's proxies, four partitions of the leader's host gave gaps of 1.6, 2.1, 2.3 and **2.5 s**, and read p99s of 0.3, 0.4, **1.1 and 2.3 s**. The worst takeover came after 1.96 s, without logs.
+  A client starts only one forced election per stall, so one inconclusive probe may have left it to etcd's own timeout. The custodian's and a worker host's partitions gave 1.4 and 1.6 s.
 - With 2,000 members of one node each, and steps of 0.8 s, the gaps were 4.0, 4.0 and 5.0 s (d4802f72). If over 1% of the visits are overdue, a step waits for a silence timeout. After a worker host's loss, every new connection of a straggler counts as ready, so steps took 2 s until rerouting ended.
-- Partitions ran only in the simulator and on the virtual machines, because the benchmark's proxies cannot carry this traffic.
+- The proxies cannot carry the traffic of 400 protected members, so partitions were not run at that size.
