@@ -37,6 +37,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | --- | --- |
 | [Control log](control-log.md) | Ordering edits and steps when any transaction can execute twice |
 | [Step store](step-store.md) | Segments with snapshots as the only index |
+| [API operations](api-operations.md) | One table instead of four, and the import cycle that remains |
 | [Snapshot deltas](snapshot-deltas.md) | Storing only the control state's changes, and reading totals without it |
 | [Four thousand members](large-cooperative.md) | The time of each operation, and what grew with the members |
 | [Settlements on the replicas](settlement-store.md) | A digest in etcd, and what limits the member count now |
