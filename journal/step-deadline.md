@@ -81,6 +81,17 @@ The price is a slow start: three members at 10 steps/s need a minute to halve it
 
 ## Measurements
 
+Each row is one valid run of fe90264f on 32 cores. The host's wait was 2 to 15 s.
+
+| Workload | Steps/s | Target | Mean step without a late member, and with one |
+| --- | --- | --- | --- |
+| `2000-members.toml` | 2.07, against 0.40 for release 0.4.0: **5.2 times** | 6 times | 0.436 and 0.503 s |
+| `single-node.toml` | 9.07, against 8.75 without stragglers | 85% | 0.108 and 0.130 s |
+
+Stragglers also remove 6% of the visits, which is why the second rate can exceed the one without them.
+With 2,000 members, a scheduler that never waited would reach 2.29 steps/s, or 5.7 times, so the target also needs a cheaper visit. Of the remaining tenth, two steps of about 2 s at the start of the interval cost nearly all.
+Step 2 of that run took 10 s, before the timed interval. That is `max_deadline_seconds`; the straggler model does not show it, and its cause is unknown.
+
 With 400 members of one node, the straggler model gives 8.0 to 8.1 steps/s, and 8.1 without stragglers. With one member at 0.9 s, it gives 6.1 in the first minute, because of the [bound on early periods](period-pay.md#the-first-minute-with-one-distant-member).
 
 ## Hedges on links
