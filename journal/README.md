@@ -117,6 +117,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Late members](late-members.md) | Why constant lags underpaid distant members, and alternating halves |
 | [Relay tree](relay-tree.md) | Star against tree, and the serial part of a step |
 | [Step barrier](step-barrier.md) | A trace of one step on 256 cores, and the reorderings that gained nothing |
+| [4,000 members on many machines](many-machines.md) | A step on 256 cores, the directions that each host computes, and the gaps with power loss |
 | [The leader's cost](leader-cost.md) | Planning, routes and epochs at 4,000 members |
 | [Member assignment](member-assignment.md) | Equal member counts against measured costs and speeds |
 | [Regions and staleness](regions-and-staleness.md) | Regional routes against overlapping traversals, at 80 ms round trips |
