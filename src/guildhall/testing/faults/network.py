@@ -6,6 +6,7 @@ A partition holds bytes until it heals, as TCP retransmission does, so peers see
 import asyncio
 import contextlib
 import functools
+import socket
 import time
 from collections.abc import AsyncIterator, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -80,7 +81,7 @@ class ProxyNetwork:
         with contextlib.ExitStack() as servers:
             hosts = {worker.name: worker.host for worker in self._cluster.admin_config.topology.workers}
             for name, port in self._list_ports():
-                address = hosts.get(name, LOOPBACK_ADDRESS), port
+                address = socket.gethostbyname(hosts.get(name, LOOPBACK_ADDRESS)), port
                 relay = functools.partial(self._relay_connection, name, address)
                 servers.callback((await asyncio.start_server(relay, *address, backlog=4096)).close)
             yield
