@@ -34,6 +34,15 @@ FINGERPRINTER = Fingerprinter(7, PARAMETER_COUNT)
 VALIDATION_SET = b"validation set"
 
 
+class VersionTracker:
+    """Follows the configuration's version, and accepts a write without acknowledgements."""
+
+    configuration = SimpleNamespace(version=0, has_majority=lambda _: True)
+
+    def update_configuration(self, configuration):
+        self.configuration = SimpleNamespace(version=configuration.version, has_majority=lambda _: True)
+
+
 class MemoryReplicas:
     """Answers the reads of ReplicaClient from lists that are indexed by model version."""
 
@@ -41,7 +50,7 @@ class MemoryReplicas:
         self.records, self.weights, self.clock_times = [], [], []
         self.control_load_count = 0
         self.assets = {}
-        self.tracker = SimpleNamespace(configuration=SimpleNamespace(version=0, has_majority=lambda _: True))
+        self.tracker = VersionTracker()
 
     async def get_control_state(self, head, version=None):
         self.control_load_count += 1

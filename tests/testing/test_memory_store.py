@@ -4,7 +4,11 @@ from guildhall.accounting.events import MemberAdmitted, NodeEnrolled
 from guildhall.ledger.control.admission import MAX_CHANGE_BYTES
 from guildhall.ledger.control.control_log import MAX_APPEND_SIZE, RETAINED_EVENT_COUNT
 from guildhall.ledger.keyspace import keys
-from guildhall.ledger.keyspace.configuration import CONFIGURATION_KEY, CONFIGURATION_READ
+from guildhall.ledger.keyspace.configuration import (
+    CONFIGURATION_READ,
+    create_configuration_writes,
+    decode_configuration,
+)
 from guildhall.ledger.keyspace.transactions import Put, RevisionCondition
 from guildhall.ledger.training.leadership import LeaderStatus
 from guildhall.testing.memory_store import MemoryStore
@@ -42,9 +46,10 @@ async def test_repeated_ledger_transactions_have_the_same_results_as_on_etcd(tmp
         await cluster.wait_until_serving(*cluster.indexes)
         store = ComparingStore(cluster.client, (await cluster.client.run_transaction([], [])).revision)
         # The real ledger has adopted a configuration, which the memory store must have too.
-        stored = (await cluster.client.run_transaction([], [CONFIGURATION_READ])).values[CONFIGURATION_KEY]
+        configuration = decode_configuration(await cluster.client.run_transaction([], [CONFIGURATION_READ]))
         await store.run_transaction(
-            [RevisionCondition("copied", 0)], [Put("copied", b""), Put(CONFIGURATION_KEY, stored.value)]
+            [RevisionCondition("copied", 0)],
+            [Put("copied", b""), *create_configuration_writes(configuration)],
         )
         ledger = MemoryLedger()
         for key, value in keys.create_initial_keys(ledger.head, FIRST_MONTH).items():
