@@ -50,11 +50,12 @@ class LoadModel:
         self._seconds_per_cost[name] = average + SMOOTHING * (seconds_per_cost - average)
 
     def estimate_costs(self, table: MemberTable, scoring: str) -> Floats:
-        """Return the expected cost of visiting, filtering and scoring each member, by member index."""
+        """Return the expected cost of visiting, filtering and scoring each member; 0 if no step visits it."""
         new_rates = np.ones(max(0, len(table.members) - len(self._pass_rates)))
         self._pass_rates = np.concatenate([self._pass_rates, new_rates])
         rule_costs = RULE_COST * table.rule_counts / table.intervals.clip(1)
-        return np.asarray(1 + rule_costs + SCORING_COSTS[scoring] * self._pass_rates[: len(rule_costs)])
+        costs = 1 + rule_costs + SCORING_COSTS[scoring] * self._pass_rates[: len(rule_costs)]
+        return np.asarray(costs * (table.intervals > 0))
 
     def estimate_slowdowns(self) -> dict[str, float]:
         """Return each measured worker's time per unit of cost, relative to the median worker's."""

@@ -7,7 +7,9 @@ from itertools import pairwise
 
 import pytest
 
+from guildhall.scheduling.durations import PRIOR_VISIT_COUNT
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
+from guildhall.testing.simulator.environment import _CONSTANTS
 from guildhall.testing.simulator.faults import PAIRS, Fault, Phase
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.testing.simulator.occurrences import Occurrence
@@ -56,14 +58,18 @@ def test_small_cluster_has_every_phase_and_several_slices():
     assert any(b"update/1" in packet.data for packet in packets)
 
 
-def test_silent_node_delays_a_step_by_the_minimum_deadline():
+@pytest.mark.parametrize(("prior_visit_count", "limits"), [(PRIOR_VISIT_COUNT, (0.5, 1.5)), (16, (0, 0.5))])
+def test_silent_node_delays_a_step_by_the_minimum_deadline_until_enough_visits_are_measured(
+    prior_visit_count, limits, monkeypatch
+):
+    monkeypatch.setitem(_CONSTANTS["scheduling"], "PRIOR_VISIT_COUNT", prior_visit_count)
     with simulate_cluster(Scheduler(seed=0), ClusterShape(nodes_per_member=1, client_count=0)) as cluster:
         cluster.scheduler.advance_time(4)
         cluster.processes["member-0-node-0"].pause_process()
         cluster.scheduler.advance_time(6)
 
     intervals = [later.timestamp - earlier.timestamp for earlier, later in pairwise(cluster.checker.records)]
-    assert 0.5 < max(intervals) < 1.5
+    assert limits[0] < max(intervals) < limits[1]
 
 
 def test_results_are_equal_in_another_interpreter():
