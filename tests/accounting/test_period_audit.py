@@ -25,7 +25,7 @@ SHAPE = ClusterShape(
 DISTANT_ROW = 0
 NEARBY_ROW = 1
 # The distant member has period 4, and is due in this step.
-DUE_STEP = 20
+DUE_STEP = 36
 NO_VISIT = {"status": Status.SKIPPED, "score": 0, "sample_count": 0, "fingerprint": 0, "update_norm": 0}
 
 
