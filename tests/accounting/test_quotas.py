@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from guildhall.accounting.control import Member, Node, apply_events
 from guildhall.accounting.events import (
     Event,
+    MemberKeysChanged,
     ModelChanged,
     NodeDataChanged,
     PayRulesAdopted,
@@ -173,3 +174,8 @@ def test_quotas_equal_the_reference(pairs, batch_size, max_quota, rules):
     assert quotas == compute_quotas(sizes, flags > 0, TrainingPolicy(**policy), bool(rules), 1024)[0].tolist()
     # A protected node has at least 1,024 rows, and refuses a visit for more than half of them.
     assert max_quota or max(quotas, default=0) <= 256
+
+
+def test_audit_allocates_the_batch_again_after_a_change_of_keys():
+    # A new recovery key revokes the member's nodes, so its quota goes to the others.
+    assert MemberKeysChanged in QUOTA_CHANGES

@@ -20,6 +20,7 @@ from guildhall.formats.entries import DISCOUNT_SCALE
 # No other change affects the result of allocate_batch.
 QUOTA_CHANGES = (
     events.MemberAdmitted,
+    events.MemberKeysChanged,
     events.MemberRemoved,
     events.ModelChanged,
     events.NodeEnrolled,
