@@ -129,6 +129,9 @@ def test_wrongly_sealed_segments_are_never_served_and_are_repaired(
         expected = await replicas.wait_until_identical()
         await replicas.stop_replicas("ledger-0")
         shutil.copytree(tmp_path / "aborted", tmp_path / "ledger-0", dirs_exist_ok=True)
+        # An index of the committed segment links to the head, and would answer correctly.
+        for index_file in list((tmp_path / "ledger-0").glob("**/member-index-*/*")):
+            index_file.unlink()
 
         with monkeypatch.context() as patch:
             patch.setattr(Repairer, "repair_segments", skip_action)
