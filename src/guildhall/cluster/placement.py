@@ -161,7 +161,8 @@ def _place_agents(
     regions = itertools.cycle(host.region for host in agent_hosts)
     member_regions = {member.member_id: member.region or next(regions, "") for member in spec.members}
     names = [worker.name for worker in topology.workers]
-    routes = Router(topology.workers).compute_routes(tuple(member_regions), names, member_regions)
+    member_ids = tuple(member.member_id for member in spec.members)
+    routes = Router(topology.workers).compute_routes(member_ids, names, member_regions)
     agents: list[AgentPlacement] = []
     for member, route in zip(spec.members, routes.tolist(), strict=True):
         if member.nodes and not agent_hosts:
