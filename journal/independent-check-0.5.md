@@ -51,8 +51,9 @@ Another independent reader checked the changes after commit bacf37f6, on four co
 | Five replicas, six further task kinds, five types of rule and four such closes | 8 | 53 | 10,050 | No violation |
 | 250 reads/s during partitions of etcd's leader in each direction, a slow replica beside a paused one, and six closes | 12 | 403 | 35,929 | No violation |
 | Seven interrupted changes of the replicas, while 44 months were settled | 7 | 599 | 14,612 | No violation, and each voter had all 44 files |
+| On the final code: the first again, with five replicas, four types of rule, a join and a departure | 11 | 482 | 13,052 | No violation |
 
-The second and third released 466 sums with 827 shares, and repeated 9 steps. No mask seed or noise seed occurred twice.
+The second, third and last released 957 sums with 3,540 shares, of which 17 sums repeated a step. No mask seed or noise seed occurred twice.
 
 These scenarios used the commands and the Python client, and had no recorded history:
 
@@ -81,6 +82,8 @@ All were in the choice of a task for a row that names none. Each let the row tra
 | One column per label, or a column named like the task | Unlabelled text | Fixed |
 | Targets in a column of any other name, and tags that mostly lack a prefix | Unlabelled text | A known issue |
 
+This check missed one bug that the test suite found: the audit kept the earlier quotas after new keys had revoked a member's nodes, and refused a valid export.
+
 A backup whose settlement file is missing cannot be restored, like one that lacks any other asset, although a running ledger recomputes that file.
 
 ### Changes to checks and tests
@@ -98,6 +101,8 @@ No file in `tests/faults` or `testing/results` changed, and no existing workload
 | `test_slow_processes` moved the stalls of 0.1 s to a new test | Looser for those: it no longer checks that the worker returns, and tolerates them in slow steps. |
 | `test_machine_failures` replaced `test_custodian_failover` | Stricter: the same bound for three kinds of machine, and no skip |
 | The custodian's failover may start one epoch | As strict, because it now forbids a skip |
+| The test of wrongly sealed segments deletes the member index | An intact index now returns the committed entry instead of 503. The checker wrote this change. |
+| The simulator's silent node, and the audited period in step 36 instead of 20 | The same limits and forgeries |
 | A random tagger's export must find one entity instead of two | Only the guard against an empty comparison is weaker. |
 
 ### Not checked
