@@ -6,7 +6,7 @@ import pyarrow
 import pytest
 
 from guildhall.cli.main import main
-from guildhall.data.arrow import read_parquet_rows
+from guildhall.data.arrow import read_rows
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.promise import read_promise
 from guildhall.ledger.etcd.storage import MemberStorage
@@ -77,10 +77,10 @@ def test_lack_of_descriptors_is_not_treated_as_lost_data(tmp_path, read_path):
         read_path(tmp_path)
 
 
-def test_lack_of_memory_is_not_reported_as_an_invalid_parquet_file(tmp_path, monkeypatch):
-    monkeypatch.setattr("guildhall.data.arrow._read_batches", Mock(side_effect=pyarrow.ArrowMemoryError()))
+def test_lack_of_memory_is_not_reported_as_an_invalid_parquet_file(monkeypatch):
+    monkeypatch.setattr("pyarrow.parquet.ParquetFile", Mock(side_effect=pyarrow.ArrowMemoryError()))
     with pytest.raises(MemoryError):
-        list(read_parquet_rows(tmp_path / "rows.parquet", 0, 1))
+        list(read_rows(Mock(), Mock(format="parquet"), 0, 1))
 
 
 def test_replica_refuses_an_address_space_that_etcd_does_not_fit(monkeypatch):
