@@ -137,5 +137,5 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 
 ## Bugs
 
-Each `bug-NAME.md` file describes one bug: who found it, its cause, the fix with its failed attempts, its test and its cost.
+[Bugs](bugs/README.md) has one entry for each bug, by area.
 [The cost of the fixes](cost-of-fixes-0.4.md) has their combined effect on the step rate.

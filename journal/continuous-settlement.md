@@ -9,7 +9,7 @@ Version 3 makes the steps harmless instead. [Settlement formulas](../docs/settle
 Version 2 had five jumps: a month with one step took the largest multiplier, that step decided who counted as a member, a month entered the twentieth whole,
 one sample could move a median to the next member, and a member's rate was compared with steps that it had no part in.
 
-[A later fix](bug-pay-varied-by-chance.md) widened the tolerance, and has newer figures for noise, pay and time.
+[A later fix](bugs/pay-varied-by-chance.md) widened the tolerance, and has newer figures for noise, pay and time.
 
 ## Options
 

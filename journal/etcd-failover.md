@@ -27,7 +27,7 @@ The slowest transaction of four clients in each of 12 trials (6 in the second ro
 | Wait for the new term | 59 to 309 | 106 to 199 | At a load average of 183. A paused follower cost up to 209 ms in the same run. |
 
 In one earlier run of the first row, a paused leader did not serve within 120 s of resuming, while the others committed.
-Its logs were not kept. It [recurred once](bug-resumed-leader-not-serving.md).
+Its logs were not kept. It [recurred once](bugs/resumed-leader-not-serving.md).
 
 ## A restart while another of three replicas is unreachable
 

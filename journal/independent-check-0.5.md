@@ -24,7 +24,7 @@ the custodian's sum, before and after the worker's release, and before and after
 | Members with all three kinds of node, stragglers, a join and a departure | 7 | 75 | 4,953 | No violation |
 | The pause on convergence, with a crash of all processes and a lone returning member | 4 | 932 | 4,570 | No violation |
 | An upgrade from 0.4.0 within a month, a model change, a key rotation and a restore | 3 | 401 | 8,737 | No violation |
-| Proofs and delayed writes with tickets | 11 | 294 | 5,120 | [A false accusation](bug-full-node-disk-accuses-service.md) after a node's disk was full |
+| Proofs and delayed writes with tickets | 11 | 294 | 5,120 | [A false accusation](bugs/full-node-disk-accuses-service.md) after a node's disk was full |
 | The same after that fix | 11 | 274 | 4,307 | No violation in 121 verifications |
 | The signed edits again | 9 | 337 | 13,323 | No violation for 1,697 edits |
 | On the final code: those points with 20 members, of whose steps 100 closed early | 16 | 135 | 11,329 | No violation in 134 sums |
@@ -33,7 +33,7 @@ the custodian's sum, before and after the worker's release, and before and after
 With signed edits, the edit p99 was 475 and 341 ms, or 7.7 and 6.2 s including a kill of all five replicas. In three of those 18 faults, fewer than 50 steps were in flight.
 
 No share entered two sums. The measured noise of a sum was at least 99.3% of its floor, which is within the sampling error. A simulation of the search for an undefined loss showed
-that it [can blame other members](bug-undefined-sum.md).
+that it [can blame other members](bugs/undefined-sum.md).
 
 ## Checks that were tightened
 

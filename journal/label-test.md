@@ -2,8 +2,8 @@
 
 ## Problem
 
-The agreement test compared a sample's activations with class means. A protected node sends none, so its [random labels earned up to 120%](bug-protected-random-labels-paid.md) after convergence.
-With a small pool, the test [discounted correct labels](bug-small-pool-discounts-labels.md). The replacement had to be linear in the update, so that it works on shares, and independent of the architecture.
+The agreement test compared a sample's activations with class means. A protected node sends none, so its [random labels earned up to 120%](bugs/protected-random-labels-paid.md) after convergence.
+With a small pool, the test [discounted correct labels](bugs/small-pool-discounts-labels.md). The replacement had to be linear in the update, so that it works on shares, and independent of the architecture.
 
 ## The direction
 

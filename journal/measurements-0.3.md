@@ -233,4 +233,4 @@ Two causes of the long gaps at 2,000 members have been removed since, but those 
 
 Under [five times the sustainable reads](overload.md#separate-machines), the step rate did not fall, an API server grew to at most 336 MiB, and the read p99 was back at 45 ms within 5 s after the load.
 If the hosts of the replicas have only 200 Mbit/s, a model of ten times the size can saturate their links, and commits then stalled for up to **16.5 s**.
-In [an hour with faults](service-memory.md#an-hour-with-faults), service processes still grew by up to **12 MiB** after their warm-up. In that run, [surplus connections to etcd](bug-etcd-connections-never-expire.md) did not expire, as they do in release 0.4.0. They were the [main cause](service-memory.md#what-grows) in Python's own memory.
+In [an hour with faults](service-memory.md#an-hour-with-faults), service processes still grew by up to **12 MiB** after their warm-up. In that run, [surplus connections to etcd](bugs/etcd-connections-never-expire.md) did not expire, as they do in release 0.4.0. They were the [main cause](service-memory.md#what-grows) in Python's own memory.

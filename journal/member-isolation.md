@@ -41,4 +41,4 @@ Each process therefore adds to a bucket in etcd once per 16 KB. A member adds at
 without loosening, so those are never refused. Lowering a limit has a reserve, and after that the member adds the stricter rule beside the old one.
 
 Not bounded by the budget: each snapshot repeats a member's current tokens, nodes and skills. With all at their limits they take
-[120 KB](bug-snapshots-outside-budget.md), or 40 MB per day for each step/s. Beyond 2 steps/s, the sum can exceed 100 MB.
+[120 KB](bugs/snapshots-outside-budget.md), or 40 MB per day for each step/s. Beyond 2 steps/s, the sum can exceed 100 MB.

@@ -11,7 +11,7 @@ decision has to rest on a key that the member holds, and the node has to check i
 **Only relaxations are signed.** The first plan was to sign every edit for which the key is at hand, so that a node with an empty disk starts from a
 recent profile. That is unsafe. A program reads the profile, appends a rule and submits it; a service that showed it no rules would get a signature
 under which nodes drop all the others. It also gains nothing, because the service can show an empty disk any older signature. So the client sends an
-edit unsigned, and signs only after a 403, and `profile apply` only after the user has confirmed a removal. A veto is one request, as before. That alone [did not suffice](bug-member-key-review.md).
+edit unsigned, and signs only after a 403, and `profile apply` only after the user has confirmed a removal. A veto is one request, as before. That alone [did not suffice](bugs/member-key-review.md).
 
 **`deny_all` stands for no other rule.** Replacing all rules by `deny_all` rejects every update, but it discards totals, and the member's later removal of
 `deny_all` would sign a profile without the lost rules. A token may add `deny_all` only beside the other rules. Any change of a field other than

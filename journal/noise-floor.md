@@ -4,7 +4,7 @@
 
 The [minimum group](minimum-group.md) withheld a protected update unless its step had 1,024 samples from at least 8 such members. Real consortia have 3 to 16 organizations.
 Three protected members beside six consenting ones never trained. With all nine protected, three members' skill rule withheld the other updates in 44 of 49 steps.
-So one member's rule decided on other members' updates, and each fix of the schedule produced [another way to starve a group](bug-starved-groups.md).
+So one member's rule decided on other members' updates, and each fix of the schedule produced [another way to starve a group](bugs/starved-groups.md).
 
 A prototype let the observer subtract every update but those of 1, 3 or 8 members, and kept the noise of 1,024 samples. The decoders listed about as much as from a whole group.
 The noise hides the words, and the other members' gradients add little.

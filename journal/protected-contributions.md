@@ -165,7 +165,7 @@ Retries, vetoes and MiniLM were not captured.
 
 ### Designs against the disclosure of the sums
 
-The product has since gained [noise](bug-words-in-model-versions.md), and "the product" below means release 0.3.0. `experiments/protected_designs.py` trains the same cooperative without a cluster, with the product's update rule and convergence test, at 0.2 CPU seconds per step:
+The product has since gained [noise](bugs/words-in-model-versions.md), and "the product" below means release 0.3.0. `experiments/protected_designs.py` trains the same cooperative without a cluster, with the product's update rule and convergence test, at 0.2 CPU seconds per step:
 
 ```sh
 OMP_NUM_THREADS=1 python -m experiments.protected_designs CLINC_DIRECTORY --design '{"noise_level": 0.9}' --seed 1 --step-count 2048

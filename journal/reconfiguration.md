@@ -113,7 +113,7 @@ No run had a failed request or a violation. These are the longest commit gaps in
 | Restart everything in turn, with 5 replicas; with 3 | 1.49; 1.10 | **6.25; 2.38** | 1.79; 1.34 |
 
 In run 1, a packet filter dropped all traffic of the dead replica, and the agents' files still changed. The two longest gaps of run 2 came from
-[another bug](bug-idle-worker-displaces-working-one.md), which run 3 no longer had. An earlier run with 50 members saturated the cores, had that bug too, and reached 7.0 s.
+[another bug](bugs/idle-worker-displaces-working-one.md), which run 3 no longer had. An earlier run with 50 members saturated the cores, had that bug too, and reached 7.0 s.
 
 With `--fault-rounds 14`, 14 changes each had a kill, a pause, an empty or old disk, a kill of all replicas, an interruption or an undo after a random version.
 Each removed replica was then started again, the former voters on the disks that they had as voters, and none served. A kill of all replicas stopped commits for 8 and 12 s. 11 of 34,973 requests failed, all during faults that permit an outage.

@@ -75,4 +75,4 @@ Commit 7c46d32 ran 17,500 steps in an hour with 4 members, continuous reads and 
 The number of Python's allocated blocks had no trend after the first ten minutes, apart from those connections. Over the last 24 minutes, the busy API server gained 16 KiB and the leader 0.8 MiB, and the replicas varied by up to 7 MiB without a trend.
 A replica also keeps one hash per 256 steps for good.
 
-The pools [now shrink](bug-etcd-connections-never-expire.md) after a peak.
+The pools [now shrink](bugs/etcd-connections-never-expire.md) after a peak.

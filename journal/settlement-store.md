@@ -3,7 +3,7 @@
 ## Problem
 
 A settlement lists every member that was ever admitted, and was one etcd value. etcd limits a request to 1.5 MiB, so
-[admissions stopped at 3,000](bug-member-limit.md). Every payout also read and decoded the whole value again.
+[admissions stopped at 3,000](bugs/member-limit.md). Every payout also read and decoded the whole value again.
 
 ## Options
 

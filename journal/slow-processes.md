@@ -99,7 +99,7 @@ So we compared simultaneous runs of etcd alone, with seven clients, a follower w
 | --- | --- |
 | Before | 4.4, 4.7, 5.4, 5.5, 8.3, 8.8, 14.0, 16.0 |
 | All three changes | 1.4, 2.6, 2.7, 2.9, 3.2, 5.7, 7.0, 7.4 |
-| And [the second candidate's term](bug-reads-wait-for-faulty-member.md), run later | 1.5, 1.9, 3.3, 3.4, 3.7, 4.7, 4.9, 5.2 |
+| And [the second candidate's term](bugs/reads-wait-for-faulty-member.md), run later | 1.5, 1.9, 3.3, 3.4, 3.7, 4.7, 4.9, 5.2 |
 
 A last run of a whole cluster with all changes had a gap of 6.2 s, and then about one step per period. So the elections no longer repeat, but the first gap of a whole cluster has not measurably improved.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Every snapshot held the whole control state. A member at its limits [added 120 KB to each](bug-snapshots-outside-budget.md), outside its budget.
+Every snapshot held the whole control state. A member at its limits [added 120 KB to each](bugs/snapshots-outside-budget.md), outside its budget.
 
 That state has 6.2 MB at 4,000 members with keys, and every read of an old version decoded it, replayed it step by step and often sent it.
 An old balance took 1.7 s or missed its deadline. A settlement read four such states, and stalled the API server's other requests for 2 s.

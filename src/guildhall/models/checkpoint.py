@@ -1,7 +1,7 @@
 """Loads a pretrained Hugging Face model, and finds where the result differs from its files.
 
 Transformers only logs such differences. Loading tolerates them, because exports and past visits of a stored
-model must stay readable. See journal/bug-partial-checkpoints.md.
+model must stay readable. See journal/bugs/partial-checkpoints.md.
 """
 
 import collections

@@ -2,7 +2,7 @@
 
 A protected update cannot be evaluated alone, and a sum can be undefined although none of its terms is. The
 leader therefore bisects: after an abort it withholds half of the suspects, and after successful steps it
-admits the group that it withheld last. See journal/bug-undefined-sum.md.
+admits the group that it withheld last. See journal/bugs/undefined-sum.md.
 """
 
 from collections.abc import Set

@@ -1,7 +1,7 @@
 """The Gaussian noise in the update of a node that has not consented to disclosure to members.
 
 A node, a worker and the custodian compute the same bits from one seed.
-See journal/bug-words-in-model-versions.md.
+See journal/bugs/words-in-model-versions.md.
 """
 
 import hashlib
