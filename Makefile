@@ -18,7 +18,7 @@ PYTEST := $(BIN)/pytest --dist loadgroup --no-loadscope-reorder $(PYTEST_ARGS)
 .PHONY: install demo lint format test test-single-core test-clusters
 
 install: $(VENV)/.installed
-	@$(BIN)/python -c "from guildhall.ledger.etcd import binary; print('etcd:', binary.find_etcd_binary(None))"
+	@$(BIN)/python -c "from guildhall.ledger.etcd.supervisor import binary; print('etcd:', binary.find_etcd_binary(None))"
 
 $(VENV)/.installed: pyproject.toml constraints.txt
 	$(PYTHON) -m venv $(VENV)

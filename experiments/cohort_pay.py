@@ -6,7 +6,7 @@ import numpy as np
 import typer
 
 from experiments.pay_report import settle_last_month
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.formats.entries import get_periods
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.recording.run_directory import RunDirectory

@@ -6,8 +6,8 @@ import numpy as np
 from msgspec import structs
 
 from experiments.agents import Agent
-from guildhall.accounting.control import ControlState, apply_events
-from guildhall.accounting.events import SkillRegistered
+from guildhall.accounting.control.events import SkillRegistered
+from guildhall.accounting.control.state import ControlState, apply_events
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.profiles import MaxSkillLoss, Profile, Rules
 from guildhall.accounting.records import compute_sha256, decode_record

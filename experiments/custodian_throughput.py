@@ -13,13 +13,13 @@ from guildhall.codecs.shares import prepare_shares
 from guildhall.custodian.checker_processes import CheckerProcesses
 from guildhall.custodian.core import CustodianCore
 from guildhall.custodian.server import CustodianServer, JobRunners
-from guildhall.formats.wire import custodian_messages as messages
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection import sealing
 from guildhall.protection.key_streams import create_seed
 from guildhall.system.runtime import configure_allocator
 from guildhall.transport.certificates import Authority
 from guildhall.transport.tls import PeerIdentity
+from guildhall.wire import custodian_messages as messages
+from guildhall.wire.step_messages import StepKey
 
 PEER = PeerIdentity("worker-0", "worker", "", "")
 

@@ -14,9 +14,9 @@ import typer
 from experiments.peft_comparison import MINILM, load_data
 from experiments.protected_designs import evaluate_weights
 from experiments.protected_training import generate_visits
-from guildhall.accounting import noise_floor
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.validation_draw import ValidationDraw
+from guildhall.accounting.steps import noise_floor
+from guildhall.accounting.steps.validation_draw import ValidationDraw
 from guildhall.data.batch import Batch
 from guildhall.data.examples import encode_examples
 from guildhall.formats.weights import Vector

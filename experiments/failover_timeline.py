@@ -14,8 +14,8 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from experiments.step_timeline import Event, run_traced_benchmark
-from guildhall.accounting.absences import UNSCHEDULED_REASONS
 from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.steps.absences import UNSCHEDULED_REASONS
 from guildhall.testing.recording.history import list_outcomes, read_clock
 
 # A timeline has the steps between these offsets, the first of each epoch, and those with several skips.

@@ -19,10 +19,10 @@ from experiments.protected_updates import create_directions
 from experiments.results import print_table
 from experiments.scoring import Scorer
 from experiments.trainer import Trainer
-from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.noise_floor import compute_deviation, compute_weight, count_floor_samples
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.steps.fingerprints import Fingerprinter
+from guildhall.accounting.steps.noise_floor import compute_deviation, compute_weight, count_floor_samples
 from guildhall.data.batch import Batch, count_labels
 from guildhall.learning.curvature import CURVATURE_DIRECTION_COUNT
 from guildhall.learning.label_products import compute_label_direction

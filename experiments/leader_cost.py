@@ -16,15 +16,14 @@ from collections.abc import Iterable, Iterator
 import msgspec
 import numpy as np
 
-from guildhall.accounting import events
-from guildhall.accounting.control import ControlState, apply_events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import ControlState, apply_events
 from guildhall.accounting.entries import Status, create_entries
 from guildhall.accounting.profiles import MaxSkillGain
-from guildhall.accounting.progress import Progress, advance_progress
 from guildhall.accounting.records import Head, chain_records, decode_record
+from guildhall.accounting.steps.progress import Progress, advance_progress
 from guildhall.config import Endpoint, OrchestratorConfig, Topology
 from guildhall.formats.weights import decode_checkpoint
-from guildhall.formats.wire import step_messages as messages
 from guildhall.learning.sketches import SKETCHES_PER_STEP, sketch_samples
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
@@ -34,6 +33,7 @@ from guildhall.orchestrator.step import PlannerState
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.testing.simulator import model
 from guildhall.transport.routes import Router, name_routes
+from guildhall.wire import step_messages as messages
 
 STEP_SECONDS = 1 / 3
 WORKERS_PER_HOST = 3

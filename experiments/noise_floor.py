@@ -27,7 +27,7 @@ from experiments.protected_designs import (
 )
 from experiments.protected_run_recovery import Corpus
 from experiments.protected_training import generate_visits
-from guildhall.accounting import noise_floor
+from guildhall.accounting.steps import noise_floor
 from guildhall.data.batch import Batch
 from guildhall.formats.weights import Vector
 from guildhall.learning import update as optimizer

@@ -14,10 +14,10 @@ from experiments.scoring import Scorer
 from experiments.strategic_agents import predict_labels
 from experiments.strategies import DEFAULT_NAMES, STRATEGIES
 from experiments.trainer import Trainer
+from guildhall.accounting.control.events import ProfileEdited
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.entries import create_entries
-from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import DenyAll
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.system.runtime import configure_allocator

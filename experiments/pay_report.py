@@ -12,11 +12,11 @@ from numpy.typing import NDArray
 from experiments.population import FIRST_MONTH
 from experiments.results import print_table
 from experiments.strategies import STRATEGIES
+from guildhall.accounting.control.pay_rules import PayRules, SettlementRule
 from guildhall.accounting.entries import Entries
-from guildhall.accounting.month_totals import Boundary, compute_month_totals
-from guildhall.accounting.pay_rules import PayRules, SettlementRule
-from guildhall.accounting.settlement import settle_totals
-from guildhall.accounting.valuation import RULE_VERSION
+from guildhall.accounting.pay.month_totals import Boundary, compute_month_totals
+from guildhall.accounting.pay.settlement import settle_totals
+from guildhall.accounting.pay.valuation import RULE_VERSION
 
 REVENUE_CENTS = 10**12
 

@@ -18,11 +18,11 @@ from experiments.results import print_table
 from experiments.scoring import Scorer
 from experiments.strategies import Strategy
 from experiments.trainer import Trainer
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.quotas import allocate_batch
 from guildhall.accounting.entries import Entries
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.quotas import allocate_batch
-from guildhall.accounting.schedule import (
+from guildhall.accounting.steps.schedule import (
     Integers,
     advance_backlogs,
     compute_max_catch_up,

@@ -12,12 +12,12 @@ from experiments.cooperative import Cooperative
 from experiments.datasets import DataSupply, MemoryDataset
 from experiments.strategic_agents import AlteredData
 from experiments.strategies import STRATEGIES, Strategy
-from guildhall.accounting import events
-from guildhall.accounting.control import ControlState, Member, apply_events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.quotas import allocate_batch
+from guildhall.accounting.control.state import ControlState, Member, apply_events
 from guildhall.accounting.manifest import Manifest, TrainingPolicy
-from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, Profile
-from guildhall.accounting.quotas import allocate_batch
 from guildhall.data.batch import Batch
 from guildhall.data.sources import Dataset
 from guildhall.formats.weights import Checkpoint

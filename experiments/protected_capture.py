@@ -21,9 +21,9 @@ from msgspec.structs import replace
 
 from experiments.datasets import read_clinc_examples
 from experiments.step_recovery import MINILM_FIELDS, MINILM_LEARNING_RATE
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.manifest import ModelSpec, RetentionPolicy, TrainingPolicy
-from guildhall.accounting.noise_floor import get_min_sample_count
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.steps.noise_floor import get_min_sample_count
 from guildhall.agent.main import run_agent
 from guildhall.agent.shares import ShareRunner
 from guildhall.cli.main import main

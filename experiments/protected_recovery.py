@@ -13,9 +13,9 @@ import typer
 
 from experiments import step_recovery
 from experiments.step_recovery import ModelName, Training, draw_batch, list_tokens
-from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.noise_floor import get_min_sample_count
+from guildhall.accounting.steps.fingerprints import Fingerprinter
+from guildhall.accounting.steps.noise_floor import get_min_sample_count
 from guildhall.codecs import shares
 from guildhall.codecs.noise import Noise
 from guildhall.data.batch import Batch

@@ -24,17 +24,17 @@ from experiments.protected_capture import ROWS_PER_MEMBER, TARGET_COUNT
 from experiments.protected_recovery import format_recalls
 from experiments.step_recovery import COMMON_TOKEN_COUNT, list_tokens
 from guildhall.accounting.entries import FINGERPRINT_SIZE
-from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.steps.fingerprints import Fingerprinter
 from guildhall.custodian.jobs import expand_share
 from guildhall.data.batch import decode_batch
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.custodian_messages import ShareContext
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.models.factory import build_model
 from guildhall.protection.projections import Floats, RandomRows
 from guildhall.protection.sealing import ShareSeeds
 from guildhall.system.runtime import configure_allocator
+from guildhall.wire.custodian_messages import ShareContext
+from guildhall.wire.step_messages import StepKey
 
 LAYER_NAME = "encoder.blocks.0.feed_forward_output"
 WINDOW_STEPS = 16

@@ -11,10 +11,10 @@ from msgspec.structs import replace
 
 from experiments.cooperative import create_cooperative
 from experiments.protected_capture import PEER_QUOTA, ROWS_PER_MEMBER
-from guildhall.accounting.best_version import BestVersion
-from guildhall.accounting.convergence import Convergence
-from guildhall.accounting.held_out_loss import summarize_losses
-from guildhall.accounting.validation_draw import is_held_out_loss_due
+from guildhall.accounting.steps.best_version import BestVersion
+from guildhall.accounting.steps.convergence import Convergence
+from guildhall.accounting.steps.held_out_loss import summarize_losses
+from guildhall.accounting.steps.validation_draw import is_held_out_loss_due
 from guildhall.cluster.genesis import load_validation_samples
 from guildhall.cluster.spec import ClusterSpec
 from guildhall.data.batch import Batch

@@ -8,14 +8,18 @@ import numpy as np
 from experiments.scoring import ScoringInputs
 from guildhall.accounting.entries import Entries
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.accounting.noise_floor import compute_deviation, compute_weight, derive_supplement_weights
 from guildhall.accounting.records import SupplementaryNoise
+from guildhall.accounting.steps.noise_floor import (
+    compute_deviation,
+    compute_weight,
+    derive_supplement_weights,
+)
 from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.custodian_messages import RANDOM_PRODUCT_COUNT
 from guildhall.learning import curvature
 from guildhall.learning.vectors import compute_norm
 from guildhall.models.flat import FlatModel
+from guildhall.wire.custodian_messages import RANDOM_PRODUCT_COUNT
 
 
 def create_directions(

@@ -10,7 +10,7 @@ import typer
 from numpy.typing import NDArray
 
 from experiments.results import Window, print_table, read_window
-from guildhall.accounting.pool_sensitivity import compute_payout_distance
+from guildhall.accounting.pay.pool_sensitivity import compute_payout_distance
 from guildhall.learning.sampling import Floats
 
 # Shape [step_count, member_count].

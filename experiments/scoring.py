@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.validation_draw import ValidationDraw
+from guildhall.accounting.steps.validation_draw import ValidationDraw
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.hashing import derive_seed
 from guildhall.formats.weights import Vector

@@ -8,14 +8,20 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from experiments.agents import Agent, VisitContext
-from guildhall.accounting.control import Member
-from guildhall.accounting.skill_totals import SkillTotals
+from guildhall.accounting.control.state import Member
+from guildhall.accounting.steps.skill_totals import SkillTotals
 from guildhall.codecs.visits import ParameterCodecs
 from guildhall.config import Disclosure
 from guildhall.data.masking import find_labelled_rows
 from guildhall.dataplane.arena import Arena
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.agent_messages import (
+from guildhall.learning.exclusion import omit_tasks
+from guildhall.learning.planner import get_sample_indexes
+from guildhall.learning.traversal import EncoderPass, is_computed_by_node, run_local_visit, run_trunk
+from guildhall.models.flat import FlatModel
+from guildhall.scheduling.deadlines import TimerSettings
+from guildhall.transport.tls import PeerIdentity
+from guildhall.wire.agent_messages import (
     BackwardReply,
     BackwardRequest,
     EmptyReply,
@@ -25,13 +31,7 @@ from guildhall.formats.wire.agent_messages import (
     LocalReply,
     LocalRequest,
 )
-from guildhall.formats.wire.step_messages import MemberState
-from guildhall.learning.exclusion import omit_tasks
-from guildhall.learning.planner import get_sample_indexes
-from guildhall.learning.traversal import EncoderPass, is_computed_by_node, run_local_visit, run_trunk
-from guildhall.models.flat import FlatModel
-from guildhall.scheduling.deadlines import TimerSettings
-from guildhall.transport.tls import PeerIdentity
+from guildhall.wire.step_messages import MemberState
 from guildhall.worker.actions import Send
 from guildhall.worker.attempts import Attempt, LocalAttempt, SplitAttempt
 from guildhall.worker.fallback import FallbackLimiter

@@ -11,18 +11,18 @@ import typer
 
 from experiments.cooperative import create_workload_cooperative
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.noise_floor import compute_weight, count_floor_samples
+from guildhall.accounting.steps.noise_floor import compute_weight, count_floor_samples
 from guildhall.codecs.int32_shares import compute_int32_unit
 from guildhall.codecs.shares import MASK_TERM_BITS, choose_share_format
 from guildhall.config import SyntheticSource
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.formats.entries import Codec
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import MomentTransition, UpdateBuilder, advance_second_moment, compute_scale
 from guildhall.protection.updates import UpdateNoise, create_update
 from guildhall.testing.workload.spec import Cohort, Workload
+from guildhall.wire.step_messages import StepKey
 
 BATCH_SIZE = 1024
 REPORTED_STEPS = 5, 60, 200

@@ -11,12 +11,12 @@ from typing import Any
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from guildhall.accounting.balances import Balances
-from guildhall.accounting.control import ControlState, Member
+from guildhall.accounting.control.member_keys import KeyCertificate, SignedProfile
+from guildhall.accounting.control.state import ControlState, Member
 from guildhall.accounting.entries import Status, create_entries, encode_entries
-from guildhall.accounting.member_keys import KeyCertificate, SignedProfile
 from guildhall.accounting.profiles import MaxSkillGain, Profile
 from guildhall.accounting.records import StepRecord, encode_record
+from guildhall.accounting.steps.balances import Balances
 from guildhall.ledger.signed_checkpoints import decode_tree, encode_tree
 from guildhall.proofs.entry_digests import EntryDigests
 from guildhall.proofs.leaves import create_tree

@@ -23,12 +23,11 @@ from experiments.word_recovery import (
     create_whitening_matrix,
     select_atoms,
 )
-from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.noise_floor import count_floor_samples
+from guildhall.accounting.steps.fingerprints import Fingerprinter
+from guildhall.accounting.steps.noise_floor import count_floor_samples
 from guildhall.data.batch import Batch
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import (
     MomentTransition,
@@ -40,6 +39,7 @@ from guildhall.learning.update import (
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 from guildhall.protection.noise import compute_noise_deviation, expand_noise
+from guildhall.wire.step_messages import StepKey
 
 ModelName = Literal["standin", "minilm", "minilm-all-layers"]
 MINILM_FIELDS: dict[str, Any] = {

@@ -21,8 +21,6 @@ from experiments.leader_cost import create_snapshot
 from guildhall.accounting.entries import Reason, Status, create_entries
 from guildhall.accounting.records import Head
 from guildhall.config import Disclosure, Endpoint, OrchestratorConfig, Topology, load_config
-from guildhall.formats.wire import agent_messages as agents
-from guildhall.formats.wire import step_messages as messages
 from guildhall.learning.verdict import PASSED
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
@@ -37,6 +35,8 @@ from guildhall.testing.workload.spec import Workload
 from guildhall.testing.workload.stragglers import ABSENT, StragglerSchedule
 from guildhall.transport.routes import Router, name_routes
 from guildhall.transport.tls import PeerIdentity
+from guildhall.wire import agent_messages as agents
+from guildhall.wire import step_messages as messages
 from guildhall.worker.actions import Send
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.core import WorkerCore

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 
 from guildhall.accounting.manifest import ModelSpec, Task
-from guildhall.accounting.noise_floor import MINILM_NAME
+from guildhall.accounting.steps.noise_floor import MINILM_NAME
 from guildhall.data.batch import Batch
 from guildhall.data.examples import Document, ExampleParser, encode_examples, stream_documents
 from guildhall.data.tokenizer import pin_revision

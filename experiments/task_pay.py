@@ -17,12 +17,12 @@ from experiments.results import print_table
 from experiments.scoring import Scorer
 from experiments.task_data import TASKS, concatenate_batches, create_spec, read_split
 from experiments.trainer import Trainer
-from guildhall.accounting import events
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import Entries
 from guildhall.accounting.manifest import Manifest, ModelSpec, TrainingPolicy
-from guildhall.accounting.noise_floor import MINILM_NAME
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.steps.noise_floor import MINILM_NAME
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.kinds import get_kind, map_tasks
 from guildhall.formats.weights import Checkpoint

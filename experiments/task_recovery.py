@@ -24,7 +24,7 @@ from experiments.protected_run_recovery import MatchingPursuit, compute_row_basi
 from experiments.protected_training import generate_visits
 from experiments.step_recovery import list_tokens
 from experiments.task_data import create_spec, read_split
-from guildhall.accounting import noise_floor
+from guildhall.accounting.steps import noise_floor
 from guildhall.data.batch import Batch
 from guildhall.formats.weights import Vector, split_weights
 from guildhall.learning.traversal import run_visit

@@ -13,8 +13,8 @@ from experiments.pay_report import settle_last_month
 from experiments.scoring import Scorer
 from experiments.strategic_agents import predict_labels
 from experiments.trainer import Trainer
+from guildhall.accounting.control.pay_rules import SettlementRule
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.pay_rules import SettlementRule
 from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxTotalSkillGain, Rules
 from guildhall.data.synthetic import SYNTHETIC_TASKS, create_validation_set
 from guildhall.system.runtime import configure_allocator

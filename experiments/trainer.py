@@ -16,22 +16,25 @@ from experiments.cooperative import Cooperative
 from experiments.protected_updates import add_supplementary_noise, create_directions, protect_update
 from experiments.scoring import Scorer, ScoringInputs
 from experiments.shard import create_passes, create_shard, visit_member
-from guildhall.accounting.control import apply_events
-from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts, has_free_norm_discount
+from guildhall.accounting.control.events import Change, Event
+from guildhall.accounting.control.quotas import allocate_batch
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import Entries, Reason
-from guildhall.accounting.events import Change, Event
-from guildhall.accounting.noise_floor import count_floor_samples
+from guildhall.accounting.pay.discounts import (
+    compute_discounts,
+    compute_norm_discounts,
+    has_free_norm_discount,
+)
 from guildhall.accounting.profiles import Rule, get_skill_names
-from guildhall.accounting.quotas import allocate_batch
-from guildhall.accounting.schedule import compute_step_quotas, find_reason_without_visit
-from guildhall.accounting.skill_totals import MemberTotals, SkillTotals, advance_skill_totals
-from guildhall.accounting.standings import LabelControls
+from guildhall.accounting.steps.noise_floor import count_floor_samples
+from guildhall.accounting.steps.schedule import compute_step_quotas, find_reason_without_visit
+from guildhall.accounting.steps.skill_totals import MemberTotals, SkillTotals, advance_skill_totals
+from guildhall.accounting.steps.standings import LabelControls
 from guildhall.data.hashing import derive_seed
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
 from guildhall.formats.entries import DISCOUNT_SCALE
 from guildhall.formats.weights import Checkpoint, Vector
-from guildhall.formats.wire.step_messages import StartStep, StepKey
 from guildhall.learning import label_products as labels
 from guildhall.learning.contribution import (
     UpdateParameters,
@@ -54,6 +57,7 @@ from guildhall.learning.update import (
 from guildhall.learning.vectors import compute_norm
 from guildhall.learning.verdict import Verdict
 from guildhall.scoring.rules import EvaluateRules
+from guildhall.wire.step_messages import StartStep, StepKey
 from guildhall.worker.attempts import ConsentingAttempt
 from guildhall.worker.passes import ConsentingRequests
 from guildhall.worker.plan import StepPlan as WorkerPlan

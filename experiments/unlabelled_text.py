@@ -16,8 +16,8 @@ from experiments.scoring import Scorer
 from experiments.strategic_agents import predict_labels
 from experiments.strategies import Strategy
 from experiments.trainer import Trainer
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.manifest import Task, TrainingPolicy
-from guildhall.accounting.pay_rules import PayRules
 from guildhall.data.batch import Batch
 from guildhall.data.examples import Example, encode_examples
 from guildhall.data.sources import Dataset

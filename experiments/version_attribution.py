@@ -10,7 +10,7 @@ import typer
 
 from experiments.protected_capture import TARGET_COUNT
 from guildhall.accounting.export_format import StepFrame, read_export
-from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.steps.fingerprints import Fingerprinter
 from guildhall.config import FileSource
 from guildhall.data.sources import open_dataset
 from guildhall.formats.weights import decode_checkpoint, decode_weights

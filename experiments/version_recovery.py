@@ -32,7 +32,7 @@ from experiments.protected_designs import (
     evaluate_weights,
 )
 from experiments.protected_run_recovery import Corpus
-from guildhall.accounting.audit import audit_export
+from guildhall.accounting.audit.exports import audit_export
 from guildhall.accounting.export_format import StepFrame, read_export
 from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
 from guildhall.accounting.records import decode_record

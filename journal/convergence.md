@@ -8,7 +8,7 @@ rising at step 160 while the mean held-out loss kept falling, because it include
 
 ## Design
 
-A record that measures the held-out loss now also has each task's mean. `accounting/progress.py` folds the records into the best
+A record that measures the held-out loss now also has each task's mean. `accounting/steps/progress.py` folds the records into the best
 version and the state of convergence. Replicas keep that state in their snapshots, and the leader advances its own copy as it commits.
 
 - **Comparison.** Two sets of losses differ by the sum of the tasks' relative changes, in which a rise counts twice.

@@ -16,7 +16,7 @@ LAYERS = (
     ("data.hashing", "formats"),
     ("accounting", "schemas.problems"),
     ("config", "proofs"),
-    ("data", "formats.wire", "system.metrics"),
+    ("data", "wire", "system.metrics"),
     ("models", "scheduling", "schemas", "transport"),
     ("backends",),
     ("codecs",),

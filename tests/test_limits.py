@@ -8,9 +8,9 @@ import pytest
 from guildhall.cli.main import main
 from guildhall.data.arrow import read_rows
 from guildhall.errors import UnavailableError
-from guildhall.ledger.etcd.promise import read_promise
-from guildhall.ledger.etcd.storage import MemberStorage
-from guildhall.ledger.etcd.supervisor import EtcdSupervisor
+from guildhall.ledger.etcd.supervisor.promise import read_promise
+from guildhall.ledger.etcd.supervisor.runner import EtcdSupervisor
+from guildhall.ledger.etcd.supervisor.storage import MemberStorage
 from guildhall.ledger.replica.capacity import CapacityMonitor
 from guildhall.ledger.store.files import list_names, read_file
 from guildhall.system import limits
@@ -70,7 +70,7 @@ def test_lack_of_descriptors_is_not_treated_as_lost_data(tmp_path, read_path):
     (tmp_path / "etcd" / "member-00000001").mkdir(parents=True)
     with (
         pytest.raises(OSError, match="Too many open files"),
-        patch("guildhall.ledger.etcd.storage.read_log", side_effect=DESCRIPTOR_ERROR),
+        patch("guildhall.ledger.etcd.supervisor.storage.read_log", side_effect=DESCRIPTOR_ERROR),
         patch("pathlib.Path.open", side_effect=DESCRIPTOR_ERROR),
         patch("os.listdir", side_effect=DESCRIPTOR_ERROR),
     ):

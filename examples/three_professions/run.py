@@ -8,8 +8,8 @@ from pathlib import Path
 
 from write_data import write_data
 
-from guildhall.accounting.audit import audit_export
-from guildhall.accounting.money import format_amount
+from guildhall.accounting.audit.exports import audit_export
+from guildhall.accounting.pay.money import format_amount
 from guildhall.client import Client
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import ClusterSpec

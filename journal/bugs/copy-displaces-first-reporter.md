@@ -5,7 +5,7 @@ and the independent core tester after sorting a file (all models). The original 
 
 **Cause.** Every change of a node's digest reset its priority.
 
-**Fix.** `accounting/dataset_priority.py` keeps the priority in three cases: a node of the member has reported that set of rows before;
+**Fix.** `accounting/control/dataset_priority.py` keeps the priority in three cases: a node of the member has reported that set of rows before;
 the dataset has its earlier size after a model change; or the competing node has held a copy of this node's data. Events of earlier record
 formats replay as before, so a priority that was lost before the upgrade stays lost until the copy is removed.
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, Status, create_entries, encode_entries
 from tests.accounting.test_progress import MEMBER_ID, Run, compute_improving_loss, compute_overfitting_loss
 

@@ -7,10 +7,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.audit import audit_export, audit_frames
-from guildhall.accounting.balances import Balances, encode_balances
+from guildhall.accounting.audit.exports import audit_export, audit_frames
+from guildhall.accounting.control.events import MemberAdmitted, MemberRemoved, ProfileEdited
 from guildhall.accounting.entries import Reason, Status, decode_entries, encode_entries
-from guildhall.accounting.events import MemberAdmitted, MemberRemoved, ProfileEdited
 from guildhall.accounting.export_format import (
     AssetFrame,
     BalancesFrame,
@@ -20,6 +19,7 @@ from guildhall.accounting.export_format import (
 )
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.records import Head, compute_sha256, encode_record
+from guildhall.accounting.steps.balances import Balances, encode_balances
 from guildhall.errors import IntegrityError, InvalidInputError
 from guildhall.formats.exports import FORMAT_LINE
 from guildhall.formats.heads import encode_stored_head

@@ -3,14 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.audit import audit_frames
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import MemberAdmitted, PayRulesScheduled, ProfileEdited
+from guildhall.accounting.audit.exports import audit_frames
+from guildhall.accounting.control.events import MemberAdmitted, PayRulesScheduled, ProfileEdited
+from guildhall.accounting.control.months import Month
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.export_format import read_export
-from guildhall.accounting.months import Month
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.pay.settlement import create_payout, settle_totals
 from guildhall.accounting.profiles import DenyAll
-from guildhall.accounting.settlement import create_payout, settle_totals
 from guildhall.errors import IntegrityError
 from guildhall.ledger.export import stream_export
 from guildhall.ledger.months.month_history import load_month_history

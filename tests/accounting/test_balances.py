@@ -2,8 +2,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from guildhall.accounting.balances import Balances, decode_balances, encode_balances
 from guildhall.accounting.entries import Status, create_entries
+from guildhall.accounting.steps.balances import Balances, decode_balances, encode_balances
 from guildhall.errors import IntegrityError
 
 

@@ -6,10 +6,10 @@ import random
 import numpy as np
 import pytest
 
-from guildhall.accounting.balances import Balances
-from guildhall.accounting.month_totals import Boundary
-from guildhall.accounting.valuation import RULE_VERSION
-from guildhall.accounting.weighted_totals import WeightedTotals
+from guildhall.accounting.pay.month_totals import Boundary
+from guildhall.accounting.pay.valuation import RULE_VERSION
+from guildhall.accounting.pay.weighted_totals import WeightedTotals
+from guildhall.accounting.steps.balances import Balances
 from tests.support.random_steps import create_step, get_percentages, settle_boundaries
 
 # The bound of docs/settlement-formulas.md, in percent of the revenue.

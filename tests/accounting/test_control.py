@@ -2,8 +2,8 @@ import copy
 
 import pytest
 
-from guildhall.accounting.control import MAX_NODES_PER_MEMBER, apply_events
-from guildhall.accounting.events import Event, MemberAdmitted, NodeEnrolled, TokenIssued
+from guildhall.accounting.control.events import Event, MemberAdmitted, NodeEnrolled, TokenIssued
+from guildhall.accounting.control.state import MAX_NODES_PER_MEMBER, apply_events
 from guildhall.errors import ConflictError, InvalidInputError
 from tests.support.replica_chain import Chain
 

@@ -6,12 +6,12 @@ from types import SimpleNamespace
 import babel.numbers
 import pytest
 
-from guildhall.accounting.control import apply_events
-from guildhall.accounting.currencies import resolve_currency
-from guildhall.accounting.events import TokenIssued
-from guildhall.accounting.money import parse_amount
+from guildhall.accounting.control.events import TokenIssued
+from guildhall.accounting.control.state import apply_events
+from guildhall.accounting.pay.currencies import resolve_currency
+from guildhall.accounting.pay.money import parse_amount
+from guildhall.accounting.pay.reports import format_payments
 from guildhall.accounting.records import decode_record
-from guildhall.accounting.reports import format_payments
 from guildhall.api.context import RequestContext
 from guildhall.api.routes.months import confirm_currency
 from guildhall.cli.month import reproduce_settlement

@@ -4,10 +4,10 @@ import random
 
 import pytest
 
-from guildhall.accounting import events
-from guildhall.accounting.control import DatasetIndex, apply_events
-from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.quotas import count_distinct_samples
+from guildhall.accounting.control import events
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.quotas import count_distinct_samples
+from guildhall.accounting.control.state import DatasetIndex, apply_events
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
 
 COPIER_ID, ORIGINAL_ID, THIRD_ID = MEMBER_IDS

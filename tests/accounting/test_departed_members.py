@@ -1,7 +1,7 @@
 import pytest
 
-from guildhall.accounting import events
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.profiles import DenyAll
 from guildhall.errors import ConflictError
 from tests.accounting.test_control import apply_changes

@@ -1,11 +1,11 @@
 import numpy as np
 import pytest
 
-from guildhall.accounting.discounts import MAX_DISCOUNT, compute_discounts, compute_norm_discounts
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.quotas import Allocation
 from guildhall.accounting.entries import Status, create_entries
-from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.quotas import Allocation
-from guildhall.accounting.standings import RECENCY_SCALE, UNIT, advance_standings
+from guildhall.accounting.pay.discounts import MAX_DISCOUNT, compute_discounts, compute_norm_discounts
+from guildhall.accounting.steps.standings import RECENCY_SCALE, UNIT, advance_standings
 from guildhall.formats.entries import DISCOUNT_SCALE
 from guildhall.formats.standings import STANDING_LAG_STEPS
 

@@ -4,10 +4,10 @@ from typing import NamedTuple
 
 import pytest
 
-from guildhall.accounting.month_totals import MonthTotals
-from guildhall.accounting.rate_limit import SampleCounts
-from guildhall.accounting.settlement import settle_totals
-from guildhall.accounting.weighted_totals import CooperativeTotals, MemberTotals
+from guildhall.accounting.pay.month_totals import MonthTotals
+from guildhall.accounting.pay.rate_limit import SampleCounts
+from guildhall.accounting.pay.settlement import settle_totals
+from guildhall.accounting.pay.weighted_totals import CooperativeTotals, MemberTotals
 
 FULL_COUNT = 1000
 

@@ -6,8 +6,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from guildhall.accounting.entries import FINGERPRINT_SIZE, Status, create_entries
-from guildhall.accounting.fingerprints import Fingerprinter
-from guildhall.accounting.verification import verify_fingerprints
+from guildhall.accounting.steps.fingerprints import Fingerprinter
+from guildhall.accounting.steps.verification import verify_fingerprints
 from guildhall.errors import IntegrityError
 
 PARAMETER_COUNT = 4099

@@ -3,12 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.control.events import ProfileEdited, SkillRegistered
 from guildhall.accounting.entries import Reason, Status, create_entries
-from guildhall.accounting.events import ProfileEdited, SkillRegistered
 from guildhall.accounting.profiles import MaxSkillGain
 from guildhall.accounting.records import decode_record
-from guildhall.accounting.standings import advance_standings
-from guildhall.accounting.verification import verify_entries
+from guildhall.accounting.steps.standings import advance_standings
+from guildhall.accounting.steps.verification import verify_entries
 from guildhall.errors import IntegrityError
 from tests.accounting.test_discounts import MEMBER_COUNT, History
 from tests.support.replica_chain import Chain

@@ -6,12 +6,12 @@ from unittest.mock import Mock
 
 import pytest
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.months import get_next_month
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.entries import decode_entries
-from guildhall.accounting.months import get_next_month
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.pay.weighted_totals import measure_step
 from guildhall.accounting.profiles import DenyAll
-from guildhall.accounting.weighted_totals import measure_step
 from guildhall.ledger.months import earlier_totals
 from guildhall.ledger.months.month_history import prepare_month_histories
 from guildhall.testing.checks.reference_weights import ReferenceStep, compute_reference_weights

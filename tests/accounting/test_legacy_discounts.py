@@ -5,10 +5,10 @@ import hashlib
 import numpy as np
 import pytest
 
+from guildhall.accounting.audit.legacy_discounts import LegacyDiscounts
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.quotas import Allocation
 from guildhall.accounting.entries import Reason, Status, create_entries
-from guildhall.accounting.legacy_discounts import LegacyDiscounts
-from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.quotas import Allocation
 
 MEMBER_COUNT = 12
 DIGESTS = {3: "3fd3d88b72902588", 4: "7cdbff7f44609f87"}

@@ -1,10 +1,11 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting import events, profiles
+from guildhall.accounting import profiles
+from guildhall.accounting.control import events
 from guildhall.accounting.manifest import Task
 from guildhall.accounting.records import decode_record
-from guildhall.accounting.verification import verify_entries
+from guildhall.accounting.steps.verification import verify_entries
 from guildhall.errors import ConflictError, IntegrityError, InvalidInputError
 from tests.accounting.test_control import apply_changes
 from tests.support.replica_chain import Chain

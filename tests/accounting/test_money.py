@@ -2,9 +2,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from guildhall.accounting.currencies import resolve_currency
-from guildhall.accounting.money import format_amount, parse_amount
-from guildhall.accounting.settlement import MAX_REVENUE_CENTS
+from guildhall.accounting.pay.currencies import resolve_currency
+from guildhall.accounting.pay.money import format_amount, parse_amount
+from guildhall.accounting.pay.settlement import MAX_REVENUE_CENTS
 from guildhall.errors import InvalidInputError
 
 

@@ -6,14 +6,14 @@ from msgspec.structs import replace
 
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.manifest import ModelSpec, Task
-from guildhall.accounting.noise_floor import (
+from guildhall.accounting.records import SupplementaryNoise
+from guildhall.accounting.steps.noise_floor import (
     compute_noise_terms,
     compute_supplement_weights,
     count_admitted_members,
     get_min_sample_count,
 )
-from guildhall.accounting.records import SupplementaryNoise
-from guildhall.accounting.verification import verify_entries
+from guildhall.accounting.steps.verification import verify_entries
 from guildhall.errors import IntegrityError
 from guildhall.ledger.store.state import advance_state
 from guildhall.models.options import complete_options

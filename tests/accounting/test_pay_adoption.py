@@ -3,10 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import NodeDataChanged, PayRulesAdopted, PayRulesScheduled, PolicyChanged
-from guildhall.accounting.pay_audit import MAX_UNPINNED_STEP_COUNT
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.audit.pay_audit import MAX_UNPINNED_STEP_COUNT
+from guildhall.accounting.control.events import (
+    NodeDataChanged,
+    PayRulesAdopted,
+    PayRulesScheduled,
+    PolicyChanged,
+)
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.state import ControlState
 from guildhall.errors import ConflictError, IntegrityError
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger, audit_ledger

@@ -3,10 +3,10 @@ import re
 
 import pytest
 
-from guildhall.accounting.currencies import Currency
-from guildhall.accounting.payment_file import read_payments
-from guildhall.accounting.reports import format_payments
-from guildhall.accounting.settlement import Payment, Payout
+from guildhall.accounting.pay.currencies import Currency
+from guildhall.accounting.pay.payment_file import read_payments
+from guildhall.accounting.pay.reports import format_payments
+from guildhall.accounting.pay.settlement import Payment, Payout
 from guildhall.errors import InvalidInputError
 
 PAYMENTS = [Payment("2027-01", "north-1", 312507, "Überweisung 1"), Payment("2027-01", "007", 5, "=4471")]

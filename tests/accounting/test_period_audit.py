@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.audit.pay_audit import PayAuditor
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import Reason, Status, decode_entries
-from guildhall.accounting.pay_audit import PayAuditor
 from guildhall.accounting.records import decode_record
-from guildhall.accounting.verification import verify_entries
+from guildhall.accounting.steps.verification import verify_entries
 from guildhall.errors import IntegrityError
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from guildhall.accounting.entries import Status, create_entries, encode_entries
-from guildhall.accounting.pool_sensitivity import HalfTotals, compute_payout_distance
+from guildhall.accounting.pay.pool_sensitivity import HalfTotals, compute_payout_distance
 
 
 def measure_distances(score, differences):

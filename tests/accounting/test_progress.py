@@ -6,18 +6,18 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting import events
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.manifest import Task, TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
-from guildhall.accounting.progress import (
+from guildhall.accounting.records import decode_record
+from guildhall.accounting.steps.progress import (
     MAX_PENDING_EVENTS_IN_PAUSE,
     Progress,
     advance_progress,
     describe_convergence,
 )
-from guildhall.accounting.records import decode_record
-from guildhall.accounting.validation_draw import is_held_out_loss_due
+from guildhall.accounting.steps.validation_draw import is_held_out_loss_due
 from guildhall.ledger.control.admission import MAX_PENDING_EVENTS_PER_MEMBER
 from tests.support.replica_chain import Chain
 

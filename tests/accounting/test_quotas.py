@@ -6,8 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from guildhall.accounting.control import Member, Node, apply_events
-from guildhall.accounting.events import (
+from guildhall.accounting.control.events import (
     Event,
     MemberKeysChanged,
     ModelChanged,
@@ -15,9 +14,10 @@ from guildhall.accounting.events import (
     PayRulesAdopted,
     PayRulesScheduled,
 )
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.quotas import QUOTA_CHANGES, allocate_batch, count_distinct_samples
+from guildhall.accounting.control.state import Member, Node, apply_events
 from guildhall.accounting.manifest import ModelSpec, Task, TrainingPolicy
-from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.quotas import QUOTA_CHANGES, allocate_batch, count_distinct_samples
 from guildhall.testing.checks.reference_quotas import compute_quotas
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
 

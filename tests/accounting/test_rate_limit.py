@@ -1,7 +1,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from guildhall.accounting.rate_limit import SampleCounts, compute_excess_scores
+from guildhall.accounting.pay.rate_limit import SampleCounts, compute_excess_scores
 
 
 def test_limit_is_relative_to_the_median_sample_of_the_paid_members():

@@ -8,9 +8,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from guildhall.accounting.currencies import Currency, resolve_currency
-from guildhall.accounting.payouts import complete_payouts
-from guildhall.accounting.reports import (
+from guildhall.accounting.pay.currencies import Currency, resolve_currency
+from guildhall.accounting.pay.payouts import complete_payouts
+from guildhall.accounting.pay.reports import (
     STATEMENT_COLUMNS,
     SUMMARY_COLUMNS,
     StatementLine,
@@ -18,7 +18,7 @@ from guildhall.accounting.reports import (
     format_statement,
     list_range_boundaries,
 )
-from guildhall.accounting.settlement import compute_settlement, create_payout
+from guildhall.accounting.pay.settlement import compute_settlement, create_payout
 from guildhall.errors import IntegrityError
 
 SETTLEMENT = compute_settlement("2027-01", 0, 2, 100005, {"alder": 20000, "birch": 1, "cedar": 0})

@@ -1,4 +1,4 @@
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from tests.accounting.test_control import apply_changes
 from tests.support.replica_chain import Chain
 

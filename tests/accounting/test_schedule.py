@@ -2,11 +2,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.control.events import PolicyChanged, ProfileEdited, SkillRegistered
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.events import PolicyChanged, ProfileEdited, SkillRegistered
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm
-from guildhall.accounting.schedule import (
+from guildhall.accounting.steps.schedule import (
     compute_max_periods,
     compute_profile_interval,
     compute_step_quotas,

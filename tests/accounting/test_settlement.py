@@ -6,7 +6,12 @@ import pytest
 from hypothesis import example, given
 from hypothesis import strategies as st
 
-from guildhall.accounting.settlement import MAX_REVENUE_CENTS, Settlement, compute_settlement, verify_total
+from guildhall.accounting.pay.settlement import (
+    MAX_REVENUE_CENTS,
+    Settlement,
+    compute_settlement,
+    verify_total,
+)
 from guildhall.errors import IntegrityError, InvalidInputError
 
 REVENUES = st.integers(0, 20) | st.integers(0, 10**9) | st.integers(2**53, MAX_REVENUE_CENTS)

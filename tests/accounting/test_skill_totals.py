@@ -1,9 +1,9 @@
 import pytest
 
+from guildhall.accounting.control.events import MemberAdmitted, MemberRemoved, ProfileEdited, SkillRegistered
 from guildhall.accounting.entries import Status, create_entries
-from guildhall.accounting.events import MemberAdmitted, MemberRemoved, ProfileEdited, SkillRegistered
 from guildhall.accounting.profiles import ExcludeTask, MaxTotalSkillGain, MaxUpdateNorm
-from guildhall.accounting.skill_totals import MIN_TOTAL, advance_skill_totals, verify_skill_gains
+from guildhall.accounting.steps.skill_totals import MIN_TOTAL, advance_skill_totals, verify_skill_gains
 from guildhall.errors import IntegrityError, InvalidInputError
 from tests.accounting.test_control import apply_changes
 from tests.support.replica_chain import Chain

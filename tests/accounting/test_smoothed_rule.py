@@ -5,9 +5,9 @@ import random
 import numpy as np
 import pytest
 
-from guildhall.accounting.adjustments import Adjustment
+from guildhall.accounting.control.adjustments import Adjustment
 from guildhall.accounting.entries import Status
-from guildhall.accounting.weighted_totals import WeightedTotals
+from guildhall.accounting.pay.weighted_totals import WeightedTotals
 from guildhall.testing.checks.reference_weights import compute_reference_weights
 from tests.support.random_steps import MEMBER_IDS, create_step, get_percentages, settle_months
 

@@ -4,11 +4,11 @@ import math
 
 import pytest
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, Status, decode_entries, encode_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, ExcludeTask
-from guildhall.accounting.stoppages import count_stopped_members, list_stopped_tasks
+from guildhall.accounting.steps.stoppages import count_stopped_members, list_stopped_tasks
 from tests.accounting.test_absences import set_reasons, train_steps
 from tests.accounting.test_progress import Run
 

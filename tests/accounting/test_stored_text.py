@@ -2,9 +2,9 @@ import sys
 
 import pytest
 
-from guildhall.accounting.adjustments import Adjustment, validate_adjustment
-from guildhall.accounting.payouts import validate_reference
-from guildhall.accounting.stored_text import validate_stored_text
+from guildhall.accounting.control.adjustments import Adjustment, validate_adjustment
+from guildhall.accounting.control.stored_text import validate_stored_text
+from guildhall.accounting.pay.payouts import validate_reference
 from guildhall.errors import InvalidInputError
 
 

@@ -2,8 +2,12 @@
 
 from msgspec.structs import replace
 
-from guildhall.accounting.best_version import BestVersion, compute_first_losses, compute_untrained_losses
 from guildhall.accounting.manifest import Manifest
+from guildhall.accounting.steps.best_version import (
+    BestVersion,
+    compute_first_losses,
+    compute_untrained_losses,
+)
 from tests.support.task_kinds import MIXED_SPEC, TASKS
 
 SPEC = replace(MIXED_SPEC, tasks=(replace(TASKS[1], labels=("drug",)), TASKS[6]), sequence_length=256)

@@ -3,11 +3,11 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.records import decode_record
-from guildhall.accounting.validation_draw import (
+from guildhall.accounting.steps.validation_draw import (
     ValidationDraw,
     create_draw,
     get_held_out_samples,

@@ -3,13 +3,13 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.control.events import NodeDataChanged, PolicyChanged, ProfileEdited, SkillRegistered
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.events import NodeDataChanged, PolicyChanged, ProfileEdited, SkillRegistered
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.pinned_members import PinnedMembers
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
 from guildhall.accounting.records import decode_record
-from guildhall.accounting.verification import verify_entries, verify_successor
+from guildhall.accounting.steps.pinned_members import PinnedMembers
+from guildhall.accounting.steps.verification import verify_entries, verify_successor
 from guildhall.errors import IntegrityError
 from tests.support.replica_chain import Chain
 

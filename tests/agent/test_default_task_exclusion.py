@@ -4,15 +4,15 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.enforced_profiles import ClaimedProfile
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile
 from guildhall.accounting.profiles import ExcludeTask
 from guildhall.agent.visits import VisitRunner
 from guildhall.config import FileSource
 from guildhall.data.sources import open_dataset
-from guildhall.formats.wire.agent_messages import LocalRequest, VisitIdentity, VisitKey
 from guildhall.member import preview
 from guildhall.member.recomputation import UpdateRecomputer
 from guildhall.models.factory import build_model
+from guildhall.wire.agent_messages import LocalRequest, VisitIdentity, VisitKey
 from tests.support.masked_tokens import MASKED_SPEC
 
 SPEC = replace(MASKED_SPEC, tasks=MASKED_SPEC.tasks[:2])

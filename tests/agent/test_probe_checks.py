@@ -15,12 +15,12 @@ from guildhall.config import SyntheticSource
 from guildhall.data.batch import decode_batch
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.errors import ProfileRefusedError
-from guildhall.formats.wire.agent_messages import InputsMissing, ShareReply, VetoReply
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.quantization import quantize_vector
 from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe, merge_probe_results
 from guildhall.models.factory import build_model
 from guildhall.scoring.probe_encoding import encode_probe
+from guildhall.wire.agent_messages import InputsMissing, ShareReply, VetoReply
 from tests.agent import test_shares
 from tests.support.models import create_small_spec
 

@@ -5,8 +5,8 @@ import threading
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.enforced_profiles import ClaimedProfile, verify_claim
-from guildhall.accounting.member_keys import ProfileTerms
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile, verify_claim
+from guildhall.accounting.control.member_keys import ProfileTerms
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain, get_skill_names
 from guildhall.accounting.records import compute_sha256
 from guildhall.agent import profile_guard
@@ -15,7 +15,7 @@ from guildhall.client.key_files import create_recovery_key
 from guildhall.config import load_config
 from guildhall.config.model_config import replace_profile
 from guildhall.errors import ProfileRefusedError
-from guildhall.formats.wire.agent_messages import EvaluatedProbe, ForwardRequest, ShareRequest
+from guildhall.wire.agent_messages import EvaluatedProbe, ForwardRequest, ShareRequest
 from tests.support.member_keys import create_signing_key
 
 RECOVERY_KEY = create_recovery_key("test", "alder")

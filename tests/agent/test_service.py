@@ -6,12 +6,16 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from guildhall.accounting.enforced_profiles import ClaimedProfile
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile
 from guildhall.agent import service
 from guildhall.agent.config_file import ConfigChangedError
 from guildhall.config import Endpoint
 from guildhall.data.sources import DatasetChangedError
-from guildhall.formats.wire.agent_messages import (
+from guildhall.system.computation_runner import ComputationRunner
+from guildhall.system.exception_groups import raise_first_error
+from guildhall.transport.agent_handshake import AGENT_CHANNEL
+from guildhall.transport.connection import Connection, encode_frame
+from guildhall.wire.agent_messages import (
     ForwardReply,
     ForwardRequest,
     Hello,
@@ -19,10 +23,6 @@ from guildhall.formats.wire.agent_messages import (
     VisitIdentity,
     VisitKey,
 )
-from guildhall.system.computation_runner import ComputationRunner
-from guildhall.system.exception_groups import raise_first_error
-from guildhall.transport.agent_handshake import AGENT_CHANNEL
-from guildhall.transport.connection import Connection, encode_frame
 from tests.support.coroutines import run_async
 
 EMPTY = memoryview(b"")

@@ -5,7 +5,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from guildhall.accounting.enforced_profiles import ClaimedProfile
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile
 from guildhall.accounting.profiles import MaxSkillGain, MaxUpdateNorm
 from guildhall.agent.shares import ShareRunner
 from guildhall.codecs.model_deltas import compute_digest
@@ -15,14 +15,14 @@ from guildhall.custodian.core import CustodianCore
 from guildhall.custodian.jobs import expand_share
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.errors import PermissionDeniedError
-from guildhall.formats.wire import agent_messages as messages
-from guildhall.formats.wire.model_messages import ModelSnapshot
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.models import local_copies
 from guildhall.models.factory import build_model
 from guildhall.protection.noise import compute_noise_deviation
 from guildhall.protection.shares import create_share_context
 from guildhall.transport.certificates import Authority
+from guildhall.wire import agent_messages as messages
+from guildhall.wire.model_messages import ModelSnapshot
+from guildhall.wire.step_messages import StepKey
 from tests.support.models import create_small_spec
 from tests.support.protection import AUTHORITY, CUSTODIAN_KEY
 

@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.enforced_profiles import ClaimedProfile
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile
 from guildhall.agent.visits import VisitRunner
 from guildhall.config import SyntheticSource
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.dataplane.arena import Arena
 from guildhall.errors import InvalidInputError
-from guildhall.formats.wire.agent_messages import ForwardRequest, LocalRequest, VisitIdentity, VisitKey
 from guildhall.models.factory import build_model
+from guildhall.wire.agent_messages import ForwardRequest, LocalRequest, VisitIdentity, VisitKey
 from guildhall.worker.passes import VisitPasses
 from tests.support.masked_tokens import MASKED_SPEC
 

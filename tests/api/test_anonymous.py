@@ -4,8 +4,8 @@ from types import SimpleNamespace
 import httpx
 import pytest
 
-from guildhall.accounting.events import TokenIssued
-from guildhall.accounting.tokens import hash_token
+from guildhall.accounting.control.events import TokenIssued
+from guildhall.accounting.control.tokens import hash_token
 from guildhall.api import anonymous, rate_limits
 from guildhall.api.responses import encode_result
 from tests.support.api import assert_problem, create_headers

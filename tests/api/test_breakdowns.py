@@ -6,18 +6,18 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting import events
-from guildhall.accounting.adjustments import Adjustment
-from guildhall.accounting.breakdown import Cost
-from guildhall.accounting.control import apply_events
-from guildhall.accounting.currencies import Currency
+from guildhall.accounting.control import events
+from guildhall.accounting.control.adjustments import Adjustment
+from guildhall.accounting.control.months import Month
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import SKIP_REASONS, Reason, Status, create_entries
-from guildhall.accounting.month_totals import Boundary
-from guildhall.accounting.months import Month
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.pay.breakdown import Cost
+from guildhall.accounting.pay.currencies import Currency
+from guildhall.accounting.pay.month_totals import Boundary
+from guildhall.accounting.pay.sample_losses import LossCause
+from guildhall.accounting.pay.weighted_totals import measure_step
 from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxSkillLoss, Profile
-from guildhall.accounting.sample_losses import LossCause
-from guildhall.accounting.weighted_totals import measure_step
 from guildhall.api import breakdowns
 from guildhall.api.cost_wording import describe_cost
 from guildhall.client.statements import format_breakdown

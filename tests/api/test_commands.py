@@ -12,8 +12,8 @@ import pytest
 import typer
 from msgspec.structs import replace
 
+from guildhall.accounting.control.tokens import create_token, create_token_change, hash_token
 from guildhall.accounting.profiles import DenyAll
-from guildhall.accounting.tokens import create_token, create_token_change, hash_token
 from guildhall.api.app import OPERATIONS
 from guildhall.cli.main import main
 from guildhall.client import Client, statements

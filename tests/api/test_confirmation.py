@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.api.context import RequestContext
 from guildhall.api.reader import LedgerReader
 from guildhall.api.routes.restores import confirm_profile

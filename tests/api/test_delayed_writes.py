@@ -11,10 +11,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting import events
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.control import events
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.tokens import create_token, hash_token
 from guildhall.accounting.profiles import DenyAll
-from guildhall.accounting.tokens import create_token, hash_token
 from guildhall.api.app import OPERATIONS, create_app
 from guildhall.api.context import Services
 from guildhall.api.renewals import MAX_SUCCESSOR_COUNT

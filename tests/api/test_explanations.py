@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from guildhall.accounting.control import Member
+from guildhall.accounting.control.state import Member
 from guildhall.accounting.entries import SKIP_REASONS, Reason
 from guildhall.accounting.profiles import Profile
 from guildhall.api.explanations import explain_earnings

@@ -5,8 +5,8 @@ from unittest.mock import ANY
 
 import pytest
 
-from guildhall.accounting.events import PayRulesScheduled, TokenIssued
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.control.events import PayRulesScheduled, TokenIssued
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.api.context import RequestContext
 from guildhall.api.routes.pay import schedule_pay_rules
 from guildhall.ledger.months.calendar import start_month_end

@@ -4,7 +4,7 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.events import PolicyChanged
+from guildhall.accounting.control.events import PolicyChanged
 from guildhall.accounting.manifest import ModelSpec, Task, TrainingPolicy
 from guildhall.api.routes.cluster import set_policy
 from guildhall.errors import InvalidInputError

@@ -6,9 +6,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from guildhall import schemas
-from guildhall.accounting.events import TokenIssued, TokenRevoked, ValidationSetReplaced
+from guildhall.accounting.control.events import TokenIssued, TokenRevoked, ValidationSetReplaced
+from guildhall.accounting.control.tokens import create_token, hash_token
 from guildhall.accounting.records import compute_sha256
-from guildhall.accounting.tokens import create_token, hash_token
 from guildhall.api.context import RequestContext
 from guildhall.api.routes import datasets, members, pay, tokens
 from guildhall.data.batch import encode_batch

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from guildhall.accounting.events import TokenIssued
+from guildhall.accounting.control.events import TokenIssued
 from guildhall.api import rate_limits
 from guildhall.api.rate_limits import (
     BULK_BURST_CPU_SECONDS_PER_MEMBER,

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.events import MemberAdmitted, ProfileEdited
+from guildhall.accounting.control.events import MemberAdmitted, ProfileEdited
 from guildhall.accounting.profiles import DenyAll, Profile
 from guildhall.api.reader import LedgerReader
 from guildhall.errors import NotFoundError

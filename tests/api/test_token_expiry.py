@@ -3,10 +3,10 @@ import time
 import msgspec
 import pytest
 
-from guildhall.accounting import events
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import apply_events
+from guildhall.accounting.control.tokens import SECONDS_PER_DAY, create_token_change, hash_token
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxTotalSkillGain
-from guildhall.accounting.tokens import SECONDS_PER_DAY, create_token_change, hash_token
 from guildhall.api.access import authenticate_token, authorize_change
 from guildhall.schemas.problems import AuthenticationError
 from tests.support.memory_ledger import MemoryLedger

@@ -8,8 +8,8 @@ from guildhall.cluster.local_changes import change_local_cluster
 from guildhall.cluster.reconfiguration import plan_next_version
 from guildhall.config import Endpoint
 from guildhall.errors import InvalidInputError
-from guildhall.ledger.etcd.membership import Membership
-from guildhall.ledger.etcd.transitions import ReplicaState
+from guildhall.ledger.etcd.supervisor.membership import Membership
+from guildhall.ledger.etcd.supervisor.transitions import ReplicaState
 from guildhall.ledger.training.leadership import LeaderStatus
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_steps
 from tests.support.docs import DocumentRunner, extract_code_blocks

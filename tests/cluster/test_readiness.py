@@ -10,9 +10,9 @@ from guildhall.cli import host
 from guildhall.cluster import local
 from guildhall.cluster.readiness import fetch_readiness, wait_for_replicas
 from guildhall.errors import UnavailableError
-from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.ledger.data_directory import lock_data_directory
 from guildhall.ledger.replication import replica_group
+from guildhall.wire.protocols import WireProtocol
 from tests.support import blocked_repair
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_steps
 from tests.support.commands import run_guildhall

@@ -12,7 +12,7 @@ import pyarrow.parquet
 import pytest
 from msgspec.structs import asdict, astuple, replace
 
-from guildhall.accounting.quotas import DIGEST_SEPARATOR, count_distinct_samples
+from guildhall.accounting.control.quotas import DIGEST_SEPARATOR, count_distinct_samples
 from guildhall.config import FileSource
 from guildhall.data import delimited, formats
 from guildhall.data.batch import encode_batch

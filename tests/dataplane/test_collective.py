@@ -5,7 +5,7 @@ import pytest
 
 from guildhall.dataplane.collective import MIN_SLICE_BYTES, Collective, CountedSum
 from guildhall.errors import IntegrityError
-from guildhall.formats.wire.step_messages import HostLayout
+from guildhall.wire.step_messages import HostLayout
 from tests.support.coroutines import run_async
 from tests.support.peers import MemoryNetwork
 

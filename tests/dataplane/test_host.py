@@ -1,6 +1,6 @@
 from guildhall.dataplane.arena import Arena
 from guildhall.dataplane.host import HostGroup
-from guildhall.formats.wire.step_messages import HostLayout
+from guildhall.wire.step_messages import HostLayout
 from tests.support.coroutines import run_async
 from tests.support.peers import MemoryNetwork
 

@@ -5,16 +5,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.records import Head, compute_sha256, decode_record
 from guildhall.dataplane.arena import Arena, ExpiredHandleError, Shared
 from guildhall.dataplane.models import ModelKey, ModelState, ModelStore
 from guildhall.dataplane.upload import store_steps
 from guildhall.errors import FencedError, IntegrityError, UnavailableError
 from guildhall.formats.weights import decode_checkpoint, decode_weights, encode_checkpoint
-from guildhall.formats.wire.step_messages import StepDraft, StoreSteps
 from guildhall.testing.simulator.model import PARAMETER_COUNT, create_genesis
 from guildhall.transport.rpc import create_named_error
+from guildhall.wire.step_messages import StepDraft, StoreSteps
 from tests.support.coroutines import run_async
 
 EPOCH = 3

@@ -8,8 +8,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.audit import audit_export
-from guildhall.accounting.enforced_profiles import ClaimedProfile
+from guildhall.accounting.audit.exports import audit_export
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile
 from guildhall.accounting.profiles import ExcludeTask, MaxUpdateNorm
 from guildhall.client import Client
 from guildhall.cluster.spec import MemberSpec

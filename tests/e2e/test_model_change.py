@@ -6,7 +6,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.audit import audit_export
+from guildhall.accounting.audit.exports import audit_export
 from guildhall.accounting.manifest import Task
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain
 from guildhall.config import AgentConfig, load_config, write_config

@@ -12,7 +12,7 @@ import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
-from guildhall.accounting.events import NodeEnrolled
+from guildhall.accounting.control.events import NodeEnrolled
 from guildhall.agent.renewal import renew_certificate
 from guildhall.cluster.spec import MemberSpec
 from guildhall.config import AgentConfig, ApiConfig, WorkerConfig, load_config, write_config

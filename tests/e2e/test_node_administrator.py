@@ -10,12 +10,12 @@ from guildhall.cluster.spec import MemberSpec
 from guildhall.config import AgentConfig, ApiConfig, load_config, write_config
 from guildhall.data.sources import open_dataset
 from guildhall.errors import ConflictError, PermissionDeniedError
-from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.member.enrollment import enroll_node
 from guildhall.member.preflight import run_preflight
 from guildhall.transport.agent_handshake import AGENT_CHANNEL
 from guildhall.transport.certificates import Authority, create_key_and_request
 from guildhall.transport.node_credentials import read_identity
+from guildhall.wire.protocols import WireProtocol
 from tests.support.certificates import save_tls_config
 from tests.support.cluster import run_cluster, wait_for_status, wait_for_steps
 from tests.support.members import (

@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.audit import audit_export
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.audit.exports import audit_export
+from guildhall.accounting.audit.pay_audit import PayAuditor
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.export_format import read_export
-from guildhall.accounting.pay_audit import PayAuditor
-from guildhall.accounting.pay_rules import PayRules
 from guildhall.cluster.spec import MemberSpec
 from guildhall.config import SyntheticSource
 from guildhall.errors import IntegrityError, PermissionDeniedError

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.audit import audit_export
-from guildhall.accounting.payment_file import read_payments
+from guildhall.accounting.audit.exports import audit_export
+from guildhall.accounting.pay.payment_file import read_payments
 from guildhall.accounting.profiles import DenyAll
 from guildhall.cli.token import TOKEN_ID_LENGTH
 from guildhall.config import AgentConfig, load_config, write_config

@@ -6,7 +6,7 @@ import socket
 import msgspec
 import pytest
 
-from guildhall.accounting.audit import audit_export
+from guildhall.accounting.audit.exports import audit_export
 from guildhall.config import AgentConfig, load_config
 from guildhall.formats.frames import encode_frames
 from guildhall.formats.migrations import POLICY_MIGRATION

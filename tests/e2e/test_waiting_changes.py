@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from guildhall.accounting.events import NodeDataChanged
+from guildhall.accounting.control.events import NodeDataChanged
 from guildhall.cli.ledger import AccessConfig
 from guildhall.config import load_config
 from guildhall.errors import RateLimitError

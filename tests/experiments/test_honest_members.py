@@ -13,8 +13,8 @@ from experiments.scoring import Scorer
 from experiments.strategic_agents import AlteredData
 from experiments.strategies import STRATEGIES, Strategy
 from experiments.trainer import Trainer
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.pay_rules import PayRules
 from guildhall.formats.entries import compute_sample_discounts
 
 CLEAN = STRATEGIES["clean"]

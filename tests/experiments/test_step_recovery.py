@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from experiments import step_recovery, word_recovery
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.noise_floor import get_min_sample_count
+from guildhall.accounting.steps.noise_floor import get_min_sample_count
 from guildhall.data.batch import Batch
 from guildhall.data.synthetic import create_validation_set
 from guildhall.models.factory import build_model

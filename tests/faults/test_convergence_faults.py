@@ -4,7 +4,7 @@ import shutil
 
 from msgspec.structs import replace
 
-from guildhall.accounting.audit import audit_export
+from guildhall.accounting.audit.exports import audit_export
 from guildhall.accounting.profiles import DenyAll
 from guildhall.cluster.spec import MemberSpec, SyntheticValidation
 from guildhall.config import SyntheticSource

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.control.events import ProfileEdited
 from guildhall.accounting.entries import Reason, decode_entries
-from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.profiles import MaxUpdateNorm
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.cluster.local import LocalCluster

@@ -2,8 +2,8 @@
 
 import asyncio
 
+from guildhall.accounting.control.events import ProfileEdited
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.events import ProfileEdited
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.profiles import MAX_STEPS_IN_FLIGHT
 from guildhall.testing.faults.hooks import pause_scoring

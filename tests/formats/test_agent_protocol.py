@@ -4,14 +4,14 @@ import msgspec
 import pytest
 
 from guildhall.formats.entries import NOISE_NONCE_BYTES
-from guildhall.formats.wire.agent_messages import (
+from guildhall.transport.connection import encode_frame
+from guildhall.wire.agent_messages import (
     CertificateRenewed,
     MessageFromAgent,
     MessageToAgent,
     RenewCertificate,
 )
-from guildhall.formats.wire.protocols import AGENT_PROTOCOL
-from guildhall.transport.connection import encode_frame
+from guildhall.wire.protocols import AGENT_PROTOCOL
 from tests.support.released import list_cases
 
 HANDSHAKE_NAMES = ("Hello", "Rejection", "RenewCertificate", "CertificateRenewed")

@@ -10,14 +10,14 @@ import msgspec
 import numpy as np
 import pytest
 
-from guildhall.accounting.audit import audit_export
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.audit.exports import audit_export
+from guildhall.accounting.control.events import PolicyChanged
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import Reason, Status, decode_entries
-from guildhall.accounting.events import PolicyChanged
 from guildhall.accounting.export_format import StepFrame, read_export
 from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
 from guildhall.accounting.records import compute_sha256, decode_record
-from guildhall.accounting.verification import verify_entries
+from guildhall.accounting.steps.verification import verify_entries
 from guildhall.cluster.inventory import Inventory
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import (
@@ -41,7 +41,7 @@ from guildhall.formats.events import decode_stored_event
 from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.learning.planner import get_sample_indexes
 from guildhall.ledger.control.metadata import MetadataStore
-from guildhall.ledger.etcd.bootstrap import read_bootstrap
+from guildhall.ledger.etcd.supervisor.bootstrap import read_bootstrap
 from guildhall.ledger.maintenance.restore import restore_replica
 from guildhall.ledger.store.layout import get_segment_index
 from guildhall.ledger.store.state import advance_state

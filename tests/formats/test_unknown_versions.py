@@ -9,10 +9,10 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from guildhall.accounting.audit import audit_export
-from guildhall.accounting.balances import decode_balances
+from guildhall.accounting.audit.exports import audit_export
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.records import decode_record, decode_record_header
+from guildhall.accounting.steps.balances import decode_balances
 from guildhall.cluster.admin import AdminDirectory
 from guildhall.cluster.layout import HostLayout
 from guildhall.cluster.seeding import seed_replicas
@@ -25,8 +25,8 @@ from guildhall.formats.frames import encode_frames, find_intact_frames
 from guildhall.formats.versions import REPLICA_DIRECTORY_FORMAT
 from guildhall.formats.weights import decode_checkpoint
 from guildhall.ledger.control.metadata import MetadataStore
-from guildhall.ledger.etcd.checksums import append_checksum
-from guildhall.ledger.etcd.storage import MemberStorage
+from guildhall.ledger.etcd.client.checksums import append_checksum
+from guildhall.ledger.etcd.supervisor.storage import MemberStorage
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.maintenance.backup import create_backup
 from guildhall.ledger.maintenance.restore import restore_replica

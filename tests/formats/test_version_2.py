@@ -2,8 +2,8 @@
 
 from typing import get_args
 
+from guildhall.accounting.control.events import Change
 from guildhall.accounting.entries import ENTRY_DTYPE, Reason
-from guildhall.accounting.events import Change
 
 
 def test_entry_columns_are_unchanged():

@@ -5,7 +5,7 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.audit import audit_export
+from guildhall.accounting.audit.exports import audit_export
 from guildhall.accounting.profiles import MaxSkillGain
 from guildhall.config import AgentConfig, load_config
 from guildhall.member.verification import verify_entry

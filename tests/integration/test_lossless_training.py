@@ -2,8 +2,8 @@
 
 import pytest
 
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.pay_rules import PayRules
 from tests.support.centralized import compute_relative_error
 from tests.support.cluster import run_cluster, wait_for_steps
 from tests.support.models import create_small_spec

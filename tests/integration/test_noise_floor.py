@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from guildhall.accounting.audit import audit_export
+from guildhall.accounting.audit.exports import audit_export
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import MaxUpdateNorm
 from guildhall.config import AgentConfig, load_config, write_config

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.audit import audit_export
+from guildhall.accounting.audit.exports import audit_export
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import MaxSkillGain, MaxUpdateNorm
 from guildhall.config import AgentConfig, load_config

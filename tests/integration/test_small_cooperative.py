@@ -3,13 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.absences import LONG_ABSENCE_STEP_COUNT
-from guildhall.accounting.audit import audit_export
+from guildhall.accounting.audit.exports import audit_export
 from guildhall.accounting.export_format import StepFrame, read_export
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.noise_floor import get_min_sample_count
 from guildhall.accounting.profiles import MaxUpdateNorm
 from guildhall.accounting.records import decode_record
+from guildhall.accounting.steps.absences import LONG_ABSENCE_STEP_COUNT
+from guildhall.accounting.steps.noise_floor import get_min_sample_count
 from guildhall.testing.checks.reference_schedule import replay_schedule
 from tests.support.cluster import run_cluster, wait_for_status, wait_for_steps
 from tests.support.commands import run_guildhall

@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from guildhall.accounting.audit import audit_export
+from guildhall.accounting.audit.exports import audit_export
 from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain
 from guildhall.cluster.spec import MemberSpec, SkillSpec, SyntheticProbe, SyntheticValidation
 from guildhall.config import SyntheticSource

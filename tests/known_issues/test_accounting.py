@@ -2,9 +2,9 @@
 
 import pytest
 
+from guildhall.accounting.control.quotas import count_distinct_samples
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.quotas import count_distinct_samples
-from guildhall.accounting.stoppages import list_stopped_tasks
+from guildhall.accounting.steps.stoppages import list_stopped_tasks
 from tests.accounting.test_absences import set_reasons
 from tests.accounting.test_dataset_priority import (
     MODEL_CHANGE,

@@ -5,13 +5,13 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from guildhall.accounting.events import LedgerRestored
+from guildhall.accounting.control.events import LedgerRestored
 from guildhall.config.cluster import ClusterConfiguration
 from guildhall.ledger.control.control_log import decode_events
-from guildhall.ledger.etcd.failover import LeaderFailover
-from guildhall.ledger.etcd.gateway import Gateway, MemberStatus, ResponseHeader, get_client_url
-from guildhall.ledger.etcd.membership import Membership, RemoveMember, plan_membership_step
-from guildhall.ledger.etcd.probes import MemberProber
+from guildhall.ledger.etcd.client.gateway import Gateway, MemberStatus, ResponseHeader, get_client_url
+from guildhall.ledger.etcd.client.probes import MemberProber
+from guildhall.ledger.etcd.supervisor.failover import LeaderFailover
+from guildhall.ledger.etcd.supervisor.membership import Membership, RemoveMember, plan_membership_step
 from guildhall.ledger.keyspace.transactions import Get, KeyValue, TransactionResult
 from guildhall.ledger.maintenance.backup import read_manifest
 from tests.ledger.etcd.test_rollback import read_rollback_reason, save_disks_and_commit

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 from guildhall.errors import ConflictError
-from guildhall.ledger.etcd.bootstrap import Bootstrap
+from guildhall.ledger.etcd.supervisor.bootstrap import Bootstrap
 from tests.ledger.test_payment_limit import create_payments
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger

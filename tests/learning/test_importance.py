@@ -2,7 +2,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
+from guildhall.accounting.steps.validation_draw import DrawnRows, ValidationDraw
 from guildhall.learning.importance import create_levels, draw_rows, update_levels
 from guildhall.learning.validation_pool import split_pool
 from guildhall.testing.simulator.model import get_samples

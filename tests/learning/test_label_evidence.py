@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from guildhall.accounting.entries import Status, create_entries
-from guildhall.accounting.standings import MAX_LABEL_SAMPLES, UNIT, LabelControls, advance_standings
+from guildhall.accounting.steps.standings import MAX_LABEL_SAMPLES, UNIT, LabelControls, advance_standings
 from guildhall.formats.standings import copy_rows
 from guildhall.learning.label_evidence import MIN_CONTROL_PAIR_COUNT, LabelTester
 

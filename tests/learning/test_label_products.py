@@ -3,8 +3,8 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.noise_floor import compute_deviation, compute_weight
-from guildhall.accounting.standings import UNIT
+from guildhall.accounting.steps.noise_floor import compute_deviation, compute_weight
+from guildhall.accounting.steps.standings import UNIT
 from guildhall.data.examples import Example, encode_examples
 from guildhall.data.synthetic import create_validation_set
 from guildhall.formats.weights import split_weights

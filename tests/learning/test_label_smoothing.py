@@ -1,7 +1,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from guildhall.accounting.noise_floor import UNMEASURED_MIN_SAMPLE_COUNT, get_min_sample_count
+from guildhall.accounting.steps.noise_floor import UNMEASURED_MIN_SAMPLE_COUNT, get_min_sample_count
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.traversal import EncoderPass, run_trunk, run_visit
 from guildhall.models.factory import build_model

@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 
-from guildhall.accounting import events
-from guildhall.accounting.control import apply_events
-from guildhall.accounting.discounts import compute_discounts
+from guildhall.accounting.control import events
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.quotas import Allocation
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import Status, create_entries
-from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.quotas import Allocation
-from guildhall.accounting.standings import advance_standings
+from guildhall.accounting.pay.discounts import compute_discounts
+from guildhall.accounting.steps.standings import advance_standings
 from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.planner import derive_permutation_seed, get_sample_indexes
 from tests.learning.test_inspection import read_rows, sketch_rows

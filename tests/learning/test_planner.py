@@ -6,10 +6,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from guildhall.accounting.control import Member, Node
+from guildhall.accounting.control.quotas import allocate_batch
+from guildhall.accounting.control.state import Member, Node
 from guildhall.accounting.entries import Status, create_entries
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.quotas import allocate_batch
 from guildhall.learning.planner import (
     advance_cursors,
     derive_permutation_seed,

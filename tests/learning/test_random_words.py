@@ -1,11 +1,11 @@
 import numpy as np
 import pytest
 
-from guildhall.accounting.discounts import MAX_DISCOUNT, compute_discounts
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.quotas import Allocation
 from guildhall.accounting.entries import Status, create_entries
-from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.quotas import Allocation
-from guildhall.accounting.standings import advance_standings
+from guildhall.accounting.pay.discounts import MAX_DISCOUNT, compute_discounts
+from guildhall.accounting.steps.standings import advance_standings
 from guildhall.data.examples import Example, encode_examples
 from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.random_words import MIN_HALF_COUNT, MIN_POOL_TEXT_COUNT

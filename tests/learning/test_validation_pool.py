@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from guildhall.accounting.validation_draw import ValidationDraw
+from guildhall.accounting.steps.validation_draw import ValidationDraw
 from guildhall.learning.validation_pool import PartEvaluation, combine_parts, expand_draw, split_draw
 
 

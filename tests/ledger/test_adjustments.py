@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
-from guildhall.accounting.adjustments import Adjustment
+from guildhall.accounting.control.adjustments import Adjustment
 from guildhall.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
 from guildhall.ledger.keyspace import keys
 from tests.support.coroutines import run_async

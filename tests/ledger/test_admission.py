@@ -1,9 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.tokens import create_token_change
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
-from guildhall.accounting.tokens import create_token_change
 from guildhall.errors import InvalidInputError, RateLimitError
 from guildhall.ledger.control.admission import (
     MAX_PENDING_EVENTS,

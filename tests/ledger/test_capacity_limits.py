@@ -5,14 +5,14 @@ import numpy as np
 import pytest
 
 from guildhall import schemas
-from guildhall.accounting import events
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.months import Month
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.manifest import MAX_IDENTIFIER_LENGTH
-from guildhall.accounting.months import Month
-from guildhall.accounting.payouts import MAX_REFERENCE_LENGTH
+from guildhall.accounting.pay.payouts import MAX_REFERENCE_LENGTH
+from guildhall.accounting.pay.settlement import MAX_REVENUE_CENTS, Payment, Payout
+from guildhall.accounting.pay.weighted_totals import StepScale, WeightedTotals
 from guildhall.accounting.records import Head
-from guildhall.accounting.settlement import MAX_REVENUE_CENTS, Payment, Payout
-from guildhall.accounting.weighted_totals import StepScale, WeightedTotals
 from guildhall.api.routes import months, restores
 from guildhall.errors import InvalidInputError
 from guildhall.ledger.control.admission import (

@@ -3,10 +3,10 @@ import pytest
 
 from guildhall.formats.heads import encode_stored_head
 from guildhall.formats.versions import ETCD_VALUES_FORMAT
-from guildhall.formats.wire.protocols import REPLICA_PROTOCOL
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Put
 from guildhall.ledger.training.leadership import EarlierReleaseError, Leadership
+from guildhall.wire.protocols import REPLICA_PROTOCOL
 from tests.support.replica_set import REPLICA_NAMES, run_with_replicas
 
 

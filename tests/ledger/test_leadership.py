@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from guildhall.accounting.events import MemberAdmitted
+from guildhall.accounting.control.events import MemberAdmitted
 from guildhall.accounting.records import Head
 from guildhall.errors import ConflictError, FencedError, UnavailableError
 from guildhall.ledger.keyspace import keys

@@ -1,5 +1,5 @@
-from guildhall.accounting.control import apply_events
-from guildhall.accounting.events import Event, LedgerRestored, NodeEnrolled
+from guildhall.accounting.control.events import Event, LedgerRestored, NodeEnrolled
+from guildhall.accounting.control.state import apply_events
 from guildhall.ledger.control.lost_certificates import is_lost_certificate
 from guildhall.transport.certificates import _SERIAL_DIGIT_COUNT
 from tests.support.memory_ledger import MEMBER_IDS, MemoryLedger

@@ -4,9 +4,9 @@ from itertools import pairwise
 
 import pytest
 
-from guildhall.accounting.events import MemberAdmitted, NodeDataChanged, NodeEnrolled, ProfileEdited
+from guildhall.accounting.control.events import MemberAdmitted, NodeDataChanged, NodeEnrolled, ProfileEdited
 from guildhall.accounting.profiles import DenyAll, MaxUpdateNorm
-from guildhall.accounting.verification import verify_successor
+from guildhall.accounting.steps.verification import verify_successor
 from guildhall.errors import ConflictError, FencedError, InvalidInputError, UnavailableError
 from guildhall.ledger.control.control_log import RETAINED_EVENT_COUNT
 from guildhall.ledger.control.metadata import MetadataStore

@@ -5,9 +5,9 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.audit import audit_export
-from guildhall.accounting.payouts import complete_payouts
-from guildhall.accounting.settlement import Payment, allocate_revenue, compute_settlement, create_payout
+from guildhall.accounting.audit.exports import audit_export
+from guildhall.accounting.pay.payouts import complete_payouts
+from guildhall.accounting.pay.settlement import Payment, allocate_revenue, compute_settlement, create_payout
 from guildhall.errors import ConflictError
 from guildhall.ledger.export import stream_export
 from guildhall.ledger.months.payout_table import read_payouts

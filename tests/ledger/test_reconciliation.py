@@ -7,8 +7,8 @@ from datetime import UTC, datetime
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.payouts import sum_transfers
-from guildhall.accounting.settlement import Payment, settle_totals
+from guildhall.accounting.pay.payouts import sum_transfers
+from guildhall.accounting.pay.settlement import Payment, settle_totals
 from guildhall.errors import ConflictError
 from guildhall.ledger.months import payout_table
 from tests.ledger.test_payment_limit import REVENUES, create_payments, create_restored_ledger

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.profiles import MAX_RULE_COUNT, DenyAll, MaxUpdateNorm
 from guildhall.errors import ConflictError, RateLimitError
 from guildhall.ledger.control import record_budget

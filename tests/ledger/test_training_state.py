@@ -1,4 +1,4 @@
-from guildhall.accounting.events import PolicyChanged
+from guildhall.accounting.control.events import PolicyChanged
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.formats.weights import encode_checkpoint
 from guildhall.ledger.training.training_state import load_training_state

@@ -3,8 +3,8 @@ from datetime import datetime
 
 import pytest
 
-from guildhall.accounting.events import MemberAdmitted, MemberRemoved
-from guildhall.accounting.months import Month, get_month_of_step
+from guildhall.accounting.control.events import MemberAdmitted, MemberRemoved
+from guildhall.accounting.control.months import Month, get_month_of_step
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from tests.support.coroutines import run_async
 from tests.support.faulty_store import FAULTS, InterleavingStore, retry_until_available

@@ -1,9 +1,9 @@
 import pytest
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from guildhall.formats.wire.agent_messages import MESSAGE_VERSION, Route
 from guildhall.member.preflight import run_preflight
 from guildhall.protection.sealing import SeedOpener, format_custodian_key
+from guildhall.wire.agent_messages import MESSAGE_VERSION, Route
 from tests.support.file_node import FileNode, RecordingWorker, run_recording_worker
 
 PINNED_KEY, OTHER_KEY = (ec.derive_private_key(value, ec.SECP256R1()) for value in (2, 3))

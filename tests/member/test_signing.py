@@ -5,8 +5,8 @@ from unittest.mock import Mock
 import pytest
 from msgspec import UNSET
 
-from guildhall.accounting.enforced_profiles import accept_claim
-from guildhall.accounting.member_keys import ProfileTerms
+from guildhall.accounting.control.enforced_profiles import accept_claim
+from guildhall.accounting.control.member_keys import ProfileTerms
 from guildhall.accounting.profiles import DenyAll, MaxUpdateNorm, Profile, list_relaxed_rules
 from guildhall.client import Client
 from guildhall.client.key_files import write_key

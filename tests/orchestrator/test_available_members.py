@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, Status, create_entries
 from guildhall.orchestrator.membership import RETRY_INTERVAL_SECONDS
 from tests.orchestrator.test_plans import NOW, apply_changes, create_membership

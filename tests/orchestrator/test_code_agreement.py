@@ -1,7 +1,7 @@
-from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.transport.routes import Router
+from guildhall.wire.step_messages import WorkerStatus
 from tests.support.worker import create_control
 
 OUTPUT, ROUNDED_OUTPUT, OTHER_OUTPUT = (1.0,), (1 + 1e-9,), (1 + 1e-5,)

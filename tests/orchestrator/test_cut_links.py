@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import IntegrityError
-from guildhall.formats.wire.step_messages import HostLayout, StoreResult, WorkerStatus
 from guildhall.orchestrator import storage
 from guildhall.orchestrator.uploads import Uploader
 from guildhall.orchestrator.workers import CUSTODIAN_GRACE_SECONDS, WorkerPool
+from guildhall.wire.step_messages import HostLayout, StoreResult, WorkerStatus
 from tests.support.coroutines import run_async
 from tests.support.etcd_simulation import create_topology
 

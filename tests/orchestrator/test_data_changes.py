@@ -1,9 +1,9 @@
 import pytest
 
-from guildhall.accounting.control import apply_events
-from guildhall.accounting.events import Event, NodeDataChanged
-from guildhall.formats.wire.step_messages import WorkerStatus
+from guildhall.accounting.control.events import Event, NodeDataChanged
+from guildhall.accounting.control.state import apply_events
 from guildhall.orchestrator.data_changes import select_data_changes
+from guildhall.wire.step_messages import WorkerStatus
 from tests.support.worker import MEMBER_IDS, NODE_IDS, create_control
 
 CONTROL = create_control(MEMBER_IDS)

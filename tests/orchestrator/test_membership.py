@@ -1,7 +1,7 @@
 from msgspec.structs import replace
 
-from guildhall.accounting.control import apply_events
-from guildhall.accounting.events import Event, SampleLimitChanged
+from guildhall.accounting.control.events import Event, SampleLimitChanged
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.records import decode_record
 from guildhall.orchestrator.membership import Membership

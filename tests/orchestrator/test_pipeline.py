@@ -6,14 +6,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control.events import Event, MemberRemoved, PauseChanged, ProfileEdited
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import Reason, Status, create_entries, decode_entries
-from guildhall.accounting.events import Event, MemberRemoved, PauseChanged, ProfileEdited
-from guildhall.accounting.progress import Progress
 from guildhall.accounting.records import Head, compute_sha256, decode_record
+from guildhall.accounting.steps.progress import Progress
 from guildhall.config import Endpoint, OrchestratorConfig, Topology
 from guildhall.formats.weights import decode_checkpoint
-from guildhall.formats.wire import step_messages as messages
 from guildhall.orchestrator import pipeline as pipeline_module
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
@@ -22,6 +21,7 @@ from guildhall.orchestrator.step import PlannerState
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.testing.simulator.model import create_genesis
 from guildhall.transport.routes import Router
+from guildhall.wire import step_messages as messages
 
 EPOCH = 3
 # Worker i serves member i.

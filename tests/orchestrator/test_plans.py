@@ -6,13 +6,12 @@ import random
 import numpy as np
 import pytest
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.entries import create_entries
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain
 from guildhall.formats.weights import Checkpoint
-from guildhall.formats.wire.step_messages import SessionKey, WorkerStatus
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.plans import Planner, is_exchanged
 from guildhall.orchestrator.step import PlannerState
@@ -20,6 +19,7 @@ from guildhall.orchestrator.workers import WorkerPool
 from guildhall.protection.shares import describe_row_shortage
 from guildhall.scheduling.durations import ROUND_TRIP_COUNT, Visits
 from guildhall.transport.routes import Router
+from guildhall.wire.step_messages import SessionKey, WorkerStatus
 from tests.support.worker import NODE_IDS, create_control
 
 SESSION_KEY = SessionKey(bytes(32), bytes(64))

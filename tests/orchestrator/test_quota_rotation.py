@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.manifest import TrainingPolicy
 from tests.orchestrator.test_plans import build_plans, create_membership
 

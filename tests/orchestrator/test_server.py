@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 from prometheus_client import REGISTRY
 
+from guildhall.accounting.control.events import NodeDataChanged, PauseChanged
 from guildhall.accounting.entries import Status, decode_entries
-from guildhall.accounting.events import NodeDataChanged, PauseChanged
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.store.step_store import StepStore
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster

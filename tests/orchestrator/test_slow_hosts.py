@@ -1,7 +1,7 @@
 import pytest
 
-from guildhall.formats.wire.step_messages import HostLayout
 from guildhall.orchestrator.slow_hosts import EXCLUSION_SECONDS, WINDOW_STEP_COUNT, SlowHostDetector
+from guildhall.wire.step_messages import HostLayout
 
 
 def run_steps(detector, durations, step_count):

@@ -6,14 +6,14 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, create_entries
 from guildhall.accounting.profiles import MaxSkillGain
 from guildhall.formats.weights import Checkpoint
-from guildhall.formats.wire.step_messages import ShardUpdate, StepKey
 from guildhall.orchestrator.step import PendingStep, PlannerState
 from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.scheduling.durations import DurationEstimate, Visits
+from guildhall.wire.step_messages import ShardUpdate, StepKey
 from tests.orchestrator.test_plans import NOW, apply_changes, build_plans, create_membership
 
 ONES = np.ones(2, np.int64)

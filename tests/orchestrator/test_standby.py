@@ -2,12 +2,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from guildhall.formats.wire.step_messages import StartStep
 from guildhall.orchestrator.standby import encode_visits, replay_visits
 from guildhall.scheduling.durations import DurationEstimate, Visits
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.transport.connection import FRAME_HEADER
+from guildhall.wire.step_messages import StartStep
 
 
 def test_standby_has_the_estimates_of_the_leader():

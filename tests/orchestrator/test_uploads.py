@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from guildhall.accounting.records import Head
 from guildhall.errors import IntegrityError, UnavailableError
-from guildhall.formats.wire.step_messages import HostLayout, StoreResult
 from guildhall.orchestrator.uploads import Uploader
 from guildhall.transport.rpc import get_error_name
+from guildhall.wire.step_messages import HostLayout, StoreResult
 from tests.support.coroutines import run_async
 
 

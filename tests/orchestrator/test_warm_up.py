@@ -5,14 +5,14 @@ from unittest.mock import patch
 
 import pytest
 
+from guildhall.accounting.control.events import NodeDataChanged
 from guildhall.accounting.entries import Reason, decode_entries
-from guildhall.accounting.events import NodeDataChanged
-from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.ledger.training.genesis import create_genesis_payload
 from guildhall.orchestrator.warm_up import MAX_WARM_UP_SECONDS, WARM_UP_SECONDS, WarmUpTracker
 from guildhall.schemas import WarmUp
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
+from guildhall.wire.step_messages import WorkerStatus
 
 SHAPE = ClusterShape(
     worker_count=4,
@@ -92,7 +92,7 @@ def test_offline_member_delays_the_first_step_only_briefly(cluster):
 
 
 def test_member_that_was_long_absent_does_not_delay_the_first_step(cluster, monkeypatch):
-    monkeypatch.setattr("guildhall.accounting.absences.LONG_ABSENCE_STEP_COUNT", 3)
+    monkeypatch.setattr("guildhall.accounting.steps.absences.LONG_ABSENCE_STEP_COUNT", 3)
     absent_name, *agent_names = cluster.list_hosts("agent")
     kill_processes(cluster, [absent_name])
     cluster.scheduler.advance_time(3)

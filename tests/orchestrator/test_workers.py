@@ -1,8 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.orchestrator.workers import WorkerPool
+from guildhall.wire.step_messages import WorkerStatus
 
 STATUS = WorkerStatus(1, 6, frozenset(), ())
 

@@ -8,10 +8,9 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec.structs import replace
 
-from guildhall.accounting.balances import Balances
-from guildhall.accounting.control import ControlState, Member, Node
+from guildhall.accounting.control.months import Month
+from guildhall.accounting.control.state import ControlState, Member, Node
 from guildhall.accounting.entries import ENTRY_DTYPE, Reason, Status, create_entries
-from guildhall.accounting.months import Month
 from guildhall.accounting.profiles import (
     DenyAll,
     ExcludeTask,
@@ -22,6 +21,7 @@ from guildhall.accounting.profiles import (
     Profile,
 )
 from guildhall.accounting.records import Head
+from guildhall.accounting.steps.balances import Balances
 from guildhall.api.entries import _describe_chunk
 from guildhall.errors import IntegrityError
 from guildhall.formats.entries import Codec

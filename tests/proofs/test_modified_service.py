@@ -4,7 +4,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from guildhall.accounting.enforced_profiles import EnforcedProfile
+from guildhall.accounting.control.enforced_profiles import EnforcedProfile
 from guildhall.accounting.profiles import MaxTotalSkillGain, MaxUpdateNorm
 from guildhall.client import Client, statements
 from guildhall.config import AgentConfig, load_config, write_config

@@ -7,26 +7,26 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.steps.fingerprints import Fingerprinter
 from guildhall.codecs.shares import MAX_UNITS, round_with_noise, subtract_mask
 from guildhall.custodian.checker_processes import CheckerProcesses
 from guildhall.custodian.core import CustodianCore
 from guildhall.custodian.server import CustodianServer, JobRunners
 from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError
-from guildhall.formats.wire.custodian_messages import (
-    OfferBasis,
-    ReleaseSum,
-    SealedShare,
-    SetBasis,
-    ShareContext,
-)
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.key_streams import expand_mask_bits
 from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, draw_noise, expand_noise
 from guildhall.protection.projections import MAX_DIRECTION_COUNT
 from guildhall.protection.sealing import SeedSealer, ShareSeeds, verify_session_key
 from guildhall.protection.shares import create_share_context
 from guildhall.transport.certificates import Authority
+from guildhall.wire.custodian_messages import (
+    OfferBasis,
+    ReleaseSum,
+    SealedShare,
+    SetBasis,
+    ShareContext,
+)
+from guildhall.wire.step_messages import StepKey
 from tests.support.models import STANDIN_SPEC
 from tests.support.protection import AUTHORITY, CUSTODIAN_KEY, NOISE_SEED, STEP, Submission, create_basis
 

@@ -9,7 +9,7 @@ import pytest
 
 from experiments import protected_designs, step_recovery, word_recovery
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.noise_floor import count_floor_samples, get_min_sample_count
+from guildhall.accounting.steps.noise_floor import count_floor_samples, get_min_sample_count
 from guildhall.data.batch import Batch
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update, compute_scale, get_learning_rate

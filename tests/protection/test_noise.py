@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.member.preflight import run_preflight
 from guildhall.protection import noise_keys
 from guildhall.protection.noise import expand_noise
+from guildhall.wire.step_messages import StepKey
 from tests.support.file_node import FileNode
 
 SEED, STEP, LENGTH = bytes(32), StepKey(1, 5), 100_001

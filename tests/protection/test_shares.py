@@ -5,13 +5,13 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.steps.fingerprints import Fingerprinter
 from guildhall.codecs import shares
 from guildhall.codecs.noise import Noise
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.key_streams import create_seed, expand_key_stream, expand_mask_bits
 from guildhall.protection.noise import compute_noise_deviation, draw_noise
 from guildhall.protection.projections import NORM_TOLERANCE_FACTOR, Projector, RandomRows, estimate_norm
+from guildhall.wire.step_messages import StepKey
 from guildhall.worker.custodian_links import STEPS_PER_RANDOM_SEED
 from tests.support.protection import create_basis
 

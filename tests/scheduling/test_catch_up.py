@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting import events
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.audit.pay_audit import PayAuditor
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import Reason, create_entries, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.pay_audit import PayAuditor
 from guildhall.accounting.records import decode_record
-from guildhall.accounting.schedule import advance_backlogs, list_backlogs
+from guildhall.accounting.steps.schedule import advance_backlogs, list_backlogs
 from guildhall.errors import IntegrityError
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler

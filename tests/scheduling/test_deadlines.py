@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 
 from guildhall.accounting.entries import Reason, decode_entries
-from guildhall.formats.wire.agent_messages import Pong
-from guildhall.formats.wire.step_messages import CloseStep, ShardProgress, StepKey, WorkerStatus
 from guildhall.scheduling.deadlines import StepCloser, compute_grace_fraction
 from guildhall.scheduling.durations import DurationEstimate, Visits
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
+from guildhall.wire.agent_messages import Pong
+from guildhall.wire.step_messages import CloseStep, ShardProgress, StepKey, WorkerStatus
 from tests.support.worker import WorkerHarness
 
 MEMBER_IDS = [f"member-{index}" for index in range(16)]

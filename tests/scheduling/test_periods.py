@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from guildhall.accounting.schedule import compute_step_quotas, find_illegal_period_changes
+from guildhall.accounting.steps.schedule import compute_step_quotas, find_illegal_period_changes
 from guildhall.scheduling.durations import HIDDEN_SHARE, DurationEstimate, Visits
 from guildhall.scheduling.periods import WAIT_BUDGET, choose_periods
 

@@ -7,18 +7,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Reason, Status
 from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, MaxTotalSkillGain
 from guildhall.accounting.records import decode_record
-from guildhall.accounting.validation_draw import ValidationDraw
+from guildhall.accounting.steps.validation_draw import ValidationDraw
 from guildhall.backends.selection import BACKEND_VARIABLE, BACKENDS
 from guildhall.data.batch import encode_batch
 from guildhall.dataplane.arena import Arena, ExpiredHandleError, Shared
 from guildhall.dataplane.collective import Collective
 from guildhall.dataplane.models import ModelState
 from guildhall.errors import NotFoundError, UnavailableError
-from guildhall.formats.wire.step_messages import HostLayout
 from guildhall.learning.validation_pool import select_samples
 from guildhall.scoring.assets import create_asset_loader
 from guildhall.scoring.evaluations import DirectionRequest, HostEvaluations
@@ -30,6 +29,7 @@ from guildhall.scoring.scores import score_updates
 from guildhall.scoring.service import ScoringService
 from guildhall.testing.simulator.backend import SimulatedBackend, get_flat_model
 from guildhall.testing.simulator.model import compute_gradients, compute_losses, create_genesis, get_samples
+from guildhall.wire.step_messages import HostLayout
 from tests.support.coroutines import run_async
 from tests.support.peers import MemoryNetwork
 

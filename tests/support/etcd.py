@@ -15,11 +15,11 @@ from guildhall.cluster.ports import allocate_ports
 from guildhall.config import LedgerConfig, ReplicaEndpoint, Topology, load_config, write_config
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import UnavailableError
-from guildhall.ledger.etcd.bootstrap import write_bootstrap
-from guildhall.ledger.etcd.client import EtcdClient
-from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
-from guildhall.ledger.etcd.generations import split_cluster_id
-from guildhall.ledger.etcd.supervisor import EtcdSupervisor
+from guildhall.ledger.etcd.client.gateway import Gateway, create_session, get_client_url
+from guildhall.ledger.etcd.client.store import EtcdClient
+from guildhall.ledger.etcd.supervisor.bootstrap import write_bootstrap
+from guildhall.ledger.etcd.supervisor.generations import split_cluster_id
+from guildhall.ledger.etcd.supervisor.runner import EtcdSupervisor
 from guildhall.ledger.keyspace.configuration import CONFIGURATION_READ, decode_configuration
 from guildhall.ledger.keyspace.transactions import Get, Put, ValueCondition
 from guildhall.system.runtime import configure_process, exit_with_parent, run_until_signal

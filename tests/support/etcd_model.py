@@ -2,8 +2,13 @@
 
 from dataclasses import dataclass, field
 
-from guildhall.ledger.etcd.generations import LogPosition, derive_member_id, get_first_term, split_cluster_id
-from guildhall.ledger.etcd.membership import AddMember, ClaimRemoval, Membership, RemoveMember
+from guildhall.ledger.etcd.supervisor.generations import (
+    LogPosition,
+    derive_member_id,
+    get_first_term,
+    split_cluster_id,
+)
+from guildhall.ledger.etcd.supervisor.membership import AddMember, ClaimRemoval, Membership, RemoveMember
 
 BOOTSTRAP_DIGEST = 7
 # A log is the tuple of its entries' terms. No term has two entries.

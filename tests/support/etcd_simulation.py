@@ -11,11 +11,11 @@ import msgspec
 
 from guildhall.config import ReplicaEndpoint, Topology
 from guildhall.config.cluster import ADOPTED_VERSION, ClusterConfiguration, get_majority_size
-from guildhall.ledger.etcd.commit_position import CommitPosition
-from guildhall.ledger.etcd.generations import derive_member_id, get_first_term, split_cluster_id
-from guildhall.ledger.etcd.guard import Guard, Inspect, Register, RunMember
-from guildhall.ledger.etcd.membership import MAX_STEP_COUNT, AddMember, plan_membership_step
-from guildhall.ledger.etcd.messages import Phase, Report
+from guildhall.ledger.etcd.supervisor.commit_position import CommitPosition
+from guildhall.ledger.etcd.supervisor.generations import derive_member_id, get_first_term, split_cluster_id
+from guildhall.ledger.etcd.supervisor.guard import Guard, Inspect, Register, RunMember
+from guildhall.ledger.etcd.supervisor.membership import MAX_STEP_COUNT, AddMember, plan_membership_step
+from guildhall.ledger.etcd.supervisor.messages import Phase, Report
 from tests.support.etcd_model import BOOTSTRAP_DIGEST, BOOTSTRAP_LOG, ModelCluster, get_position
 
 TICK_SECONDS = 0.1

@@ -7,7 +7,7 @@ from unittest import mock
 
 import msgspec
 
-from guildhall.accounting.enforced_profiles import ClaimedProfile
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile
 from guildhall.cli.main import main
 from guildhall.system.runtime import limit_thread_counts
 

@@ -13,12 +13,17 @@ import numpy as np
 import uvloop
 from msgspec.structs import replace
 
-from guildhall.accounting.enforced_profiles import ClaimedProfile
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile
 from guildhall.accounting.manifest import Task
 from guildhall.config import AgentConfig, Endpoint, FileSource, encode_config
 from guildhall.data.examples import Example
 from guildhall.formats.versions import CONFIG_FORMAT
-from guildhall.formats.wire.agent_messages import (
+from guildhall.models.factory import build_model
+from guildhall.system.durable_files import write_file_atomically
+from guildhall.transport.agent_handshake import AGENT_CHANNEL
+from guildhall.transport.connection import serve_connections
+from guildhall.transport.tls import create_tls_context
+from guildhall.wire.agent_messages import (
     MESSAGE_VERSION,
     ForwardRequest,
     MessageFromAgent,
@@ -26,11 +31,6 @@ from guildhall.formats.wire.agent_messages import (
     VisitIdentity,
     VisitKey,
 )
-from guildhall.models.factory import build_model
-from guildhall.system.durable_files import write_file_atomically
-from guildhall.transport.agent_handshake import AGENT_CHANNEL
-from guildhall.transport.connection import serve_connections
-from guildhall.transport.tls import create_tls_context
 from tests.support.certificates import CertificateFactory
 from tests.support.members import run_agent_process
 from tests.support.models import create_small_spec

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from guildhall.agent import visits
 from guildhall.agent.main import run_agent
-from guildhall.formats.wire.agent_messages import LocalRequest, Pong
+from guildhall.wire.agent_messages import LocalRequest, Pong
 
 DEADLINE_SECONDS = 4.0
 DISTANT_MEMBER_ID = "member-000"

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.client.key_files import create_recovery_key
 from guildhall.client.signing import sign_context
 from guildhall.schemas import SigningContext

@@ -5,17 +5,17 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from guildhall.accounting import events
-from guildhall.accounting.audit import audit_export
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.audit.exports import audit_export
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import Reason, Status, create_entries, decode_entries, encode_entries
-from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
-from guildhall.accounting.month_totals import Boundary
+from guildhall.accounting.pay.month_totals import Boundary
 from guildhall.accounting.profiles import DenyAll
-from guildhall.accounting.progress import Progress
 from guildhall.accounting.records import Head, StepRecord, compute_sha256, create_head, encode_record
-from guildhall.accounting.validation_draw import create_draw
+from guildhall.accounting.steps.fingerprints import Fingerprinter
+from guildhall.accounting.steps.progress import Progress
+from guildhall.accounting.steps.validation_draw import create_draw
 from guildhall.errors import ExpiredError, FencedError
 from guildhall.formats.weights import decode_weights, encode_weights
 from guildhall.ledger.control.control_log import add_initial_changes

@@ -10,8 +10,8 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
+from guildhall.accounting.pay.settlement import Settlement
 from guildhall.accounting.profiles import Profile
-from guildhall.accounting.settlement import Settlement
 from guildhall.config import ApiConfig, load_config
 from guildhall.proofs.checkpoints import AuditedCheckpoint, Proof, SignedAttestation, SignedCheckpoint
 from guildhall.proofs.entry_digests import EMPTY_DIGEST, encode_rows, extend_digest

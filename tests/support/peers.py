@@ -8,7 +8,7 @@ import msgspec
 
 from guildhall.config import Topology
 from guildhall.dataplane.peers import PeerNetwork
-from guildhall.formats.wire.peer_messages import PeerMessage
+from guildhall.wire.peer_messages import PeerMessage
 
 
 class MemoryNetwork:

@@ -9,8 +9,13 @@ from guildhall.agent.main import run_agent
 from guildhall.codecs.shares import round_with_noise, subtract_mask
 from guildhall.custodian.core import CustodianCore
 from guildhall.custodian.jobs import Checker
-from guildhall.formats.wire.agent_messages import ShareReply, VetoReply
-from guildhall.formats.wire.custodian_messages import (
+from guildhall.protection.key_streams import create_seed, expand_mask_bits
+from guildhall.protection.noise import draw_noise
+from guildhall.protection.projections import Projector, RandomRows, compute_rounding_level
+from guildhall.protection.sealing import SeedSealer, ShareSeeds, format_custodian_key
+from guildhall.transport.certificates import Authority
+from guildhall.wire.agent_messages import ShareReply, VetoReply
+from guildhall.wire.custodian_messages import (
     Basis,
     CheckShares,
     ReleaseSum,
@@ -18,12 +23,7 @@ from guildhall.formats.wire.custodian_messages import (
     SetBasis,
     ShareContext,
 )
-from guildhall.formats.wire.step_messages import StepKey
-from guildhall.protection.key_streams import create_seed, expand_mask_bits
-from guildhall.protection.noise import draw_noise
-from guildhall.protection.projections import Projector, RandomRows, compute_rounding_level
-from guildhall.protection.sealing import SeedSealer, ShareSeeds, format_custodian_key
-from guildhall.transport.certificates import Authority
+from guildhall.wire.step_messages import StepKey
 
 AUTHORITY = Authority.create("custodian")
 CUSTODIAN_KEY = format_custodian_key(AUTHORITY.key.public_key())

@@ -5,9 +5,9 @@ import itertools
 import numpy as np
 
 from guildhall.accounting.entries import Reason, Status, create_entries
-from guildhall.accounting.month_totals import Boundary, compute_month_totals
-from guildhall.accounting.settlement import settle_totals
-from guildhall.accounting.valuation import RULE_VERSION
+from guildhall.accounting.pay.month_totals import Boundary, compute_month_totals
+from guildhall.accounting.pay.settlement import settle_totals
+from guildhall.accounting.pay.valuation import RULE_VERSION
 from guildhall.testing.checks.reference_weights import ReferenceStep
 
 MEMBER_IDS = [f"m{-index % 100:02}" for index in range(100)]

@@ -7,8 +7,8 @@ import sys
 from collections import Counter
 
 from guildhall.config.cluster import ClusterConfiguration
-from guildhall.ledger.etcd.messages import Phase
-from guildhall.ledger.etcd.transitions import ReplicaState, plan_transition
+from guildhall.ledger.etcd.supervisor.messages import Phase
+from guildhall.ledger.etcd.supervisor.transitions import ReplicaState, plan_transition
 from tests.support.etcd_simulation import (
     FAULTS,
     Disk,

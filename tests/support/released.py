@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.ports import allocate_ports
 from guildhall.config import AgentConfig, load_config
-from guildhall.ledger.etcd.wal import SEGMENT_BYTES
+from guildhall.ledger.etcd.log_files.wal import SEGMENT_BYTES
 from guildhall.protection.credentials import AUTHORITY_FILE, read_custodian_key
 from guildhall.protection.noise_keys import get_noise_key_path
 from guildhall.transport.certificates import write_secret

@@ -5,10 +5,9 @@ import copy
 import numpy as np
 from msgspec.structs import replace
 
-from guildhall.accounting import events
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import Status, create_entries, encode_entries
-from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
 from guildhall.accounting.records import (
     CHECKPOINT_INTERVAL,
@@ -19,6 +18,7 @@ from guildhall.accounting.records import (
     decode_record,
     encode_record,
 )
+from guildhall.accounting.steps.fingerprints import Fingerprinter
 from guildhall.formats.weights import Checkpoint, encode_checkpoint, encode_weights
 from guildhall.learning.update import advance_checkpoint
 

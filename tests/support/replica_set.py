@@ -9,7 +9,11 @@ from guildhall.cluster.ports import allocate_ports
 from guildhall.config import LedgerConfig, ReplicaEndpoint, Topology
 from guildhall.errors import ConflictError, UnavailableError
 from guildhall.ledger.control.metadata import MetadataStore
-from guildhall.ledger.etcd.bootstrap import BOOTSTRAP_FILE_NAME, ETCD_DIRECTORY_NAME, read_bootstrap
+from guildhall.ledger.etcd.supervisor.bootstrap import (
+    BOOTSTRAP_FILE_NAME,
+    ETCD_DIRECTORY_NAME,
+    read_bootstrap,
+)
 from guildhall.ledger.maintenance.initialize import initialize_replica
 from guildhall.ledger.replica.server import ReplicaServer
 from guildhall.ledger.replication.replica_client import ReplicaClient

@@ -7,7 +7,6 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from guildhall.accounting.balances import Balances, encode_balances
 from guildhall.accounting.entries import Status, decode_entries, encode_entries
 from guildhall.accounting.export_format import AssetFrame, BalancesFrame, HeaderFrame, StepFrame, read_export
 from guildhall.accounting.records import (
@@ -17,6 +16,7 @@ from guildhall.accounting.records import (
     decode_record,
     encode_record,
 )
+from guildhall.accounting.steps.balances import Balances, encode_balances
 from guildhall.formats.weights import decode_checkpoint, decode_weights, encode_weights
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.ledger import ExportedLedger

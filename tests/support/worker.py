@@ -5,15 +5,15 @@ from collections import deque
 
 from msgspec.structs import replace
 
-from guildhall.accounting import events
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
-from guildhall.accounting.schedule import find_reason_without_visit
-from guildhall.formats.wire import agent_messages as messages
-from guildhall.formats.wire.step_messages import MemberState, StartStep, StepKey
+from guildhall.accounting.steps.schedule import find_reason_without_visit
 from guildhall.learning.verdict import PASSED
 from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.transport.tls import PeerIdentity
+from guildhall.wire import agent_messages as messages
+from guildhall.wire.step_messages import MemberState, StartStep, StepKey
 from guildhall.worker.actions import Send
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.attempts import LocalAttempt, ShareAttempt

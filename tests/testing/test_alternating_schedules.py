@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.control.events import ProfileEdited, SkillRegistered
 from guildhall.accounting.entries import Reason, Status, encode_entries
-from guildhall.accounting.events import ProfileEdited, SkillRegistered
 from guildhall.accounting.profiles import MaxSkillGain
 from guildhall.accounting.records import decode_record
-from guildhall.accounting.verification import verify_alignment, verify_entries
+from guildhall.accounting.steps.verification import verify_alignment, verify_entries
 from guildhall.errors import IntegrityError
 from tests.support.replica_chain import Chain
 

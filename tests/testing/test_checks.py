@@ -6,17 +6,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.control import apply_events
-from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.events import (
+from guildhall.accounting.control.events import (
     Event,
     HeldOutSetReplaced,
     PolicyChanged,
     ProfileEdited,
     SampleLimitChanged,
 )
+from guildhall.accounting.control.months import Month, get_next_month
+from guildhall.accounting.control.state import apply_events
+from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.months import Month, get_next_month
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain, MaxTotalSkillGain, MaxUpdateNorm
 from guildhall.accounting.records import ScoringSubset, decode_record
 from guildhall.client.key_files import SigningKey

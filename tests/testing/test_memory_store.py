@@ -1,6 +1,6 @@
 import asyncio
 
-from guildhall.accounting.events import MemberAdmitted, NodeEnrolled
+from guildhall.accounting.control.events import MemberAdmitted, NodeEnrolled
 from guildhall.ledger.control.admission import MAX_CHANGE_BYTES
 from guildhall.ledger.control.control_log import MAX_APPEND_SIZE, RETAINED_EVENT_COUNT
 from guildhall.ledger.keyspace import keys

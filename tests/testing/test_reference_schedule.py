@@ -1,8 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.control.events import Event, MemberRemoved
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.events import Event, MemberRemoved
 from guildhall.accounting.records import decode_record
 from guildhall.formats.entries import create_entries
 from guildhall.testing.checks.reference_schedule import ReferenceSchedule, ScheduleRule

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
-from guildhall.accounting.validation_draw import EARLY_STEP_COUNT, DrawnRows
+from guildhall.accounting.steps.validation_draw import EARLY_STEP_COUNT, DrawnRows
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.workload.spec import RuleMix
 from tests.support.scenarios import create_test_workload, run_verified_scenario

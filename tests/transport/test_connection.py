@@ -8,7 +8,6 @@ import msgspec
 import pytest
 import uvloop
 
-from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.transport.connection import (
     FRAME_HEADER,
     MAX_QUEUED_MESSAGES,
@@ -21,6 +20,7 @@ from guildhall.transport.connection import (
     serve_connections,
 )
 from guildhall.transport.tls import create_tls_context
+from guildhall.wire.protocols import WireProtocol
 
 TIMEOUT_SECONDS = 60
 

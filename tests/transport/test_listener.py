@@ -12,11 +12,11 @@ import msgspec
 import pytest
 import uvloop
 
-from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.system.runtime import exit_with_parent
 from guildhall.transport import listener
 from guildhall.transport.connection import Channel, ConnectionClosedError, open_connection, serve_connections
 from guildhall.transport.tls import create_tls_context
+from guildhall.wire.protocols import WireProtocol
 from tests.support.coroutines import run_async
 from tests.support.waiting import is_listening, wait_until, wait_until_async
 

@@ -12,12 +12,12 @@ import uvloop
 
 from guildhall.config import Endpoint
 from guildhall.errors import InvalidInputError, UnavailableError
-from guildhall.formats.wire.agent_messages import Hello, MessageFromAgent, Route
 from guildhall.transport.agent_handshake import AGENT_CHANNEL, connect_to_worker, receive_request
 from guildhall.transport.connection import serve_connections
 from guildhall.transport.http import FailoverSession
 from guildhall.transport.proxy import find_proxy
 from guildhall.transport.tls import create_tls_context
+from guildhall.wire.agent_messages import Hello, MessageFromAgent, Route
 from tests.support.certificates import save_tls_config
 
 HOST = "service.invalid"

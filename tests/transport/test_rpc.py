@@ -6,10 +6,10 @@ import pytest
 import uvloop
 
 from guildhall.errors import FencedError, UnavailableError
-from guildhall.formats.wire.protocols import REPLICA_PROTOCOL
 from guildhall.transport import rpc
 from guildhall.transport.connection import ConnectionClosedError, ProtocolError
 from guildhall.transport.rpc import RpcClient, serve_rpc
+from guildhall.wire.protocols import REPLICA_PROTOCOL
 from tests.support.waiting import wait_until_async
 
 TIMEOUT_SECONDS = 60

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from guildhall.config import Disclosure, Endpoint
 from guildhall.errors import PermissionDeniedError
-from guildhall.formats.wire.agent_messages import MESSAGE_VERSION, Hello, Route
-from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.transport.agent_handshake import receive_first_route
 from guildhall.transport.tls import PeerIdentity
+from guildhall.wire.agent_messages import MESSAGE_VERSION, Hello, Route
+from guildhall.wire.step_messages import SessionKey
 from guildhall.worker.admission import ROUTE_INTERVAL_SECONDS, AgentAdmission
 from guildhall.worker.core import ROUTE_EXPIRY_SECONDS
 from guildhall.worker.sessions import AgentSession, SessionRegistry

@@ -1,12 +1,12 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting import events
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import apply_events
 from guildhall.errors import IntegrityError
-from guildhall.formats.wire.agent_messages import Hello
-from guildhall.formats.wire.step_messages import StartEpoch, WorkerStatus, hash_control
 from guildhall.learning.verdict import PASSED
+from guildhall.wire.agent_messages import Hello
+from guildhall.wire.step_messages import StartEpoch, WorkerStatus, hash_control
 from guildhall.worker.actions import Reject
 from tests.support.worker import ARCHIVE_LINKS
 

@@ -6,8 +6,8 @@ import pytest
 
 from guildhall.config import CustodianAddresses, Endpoint, TlsConfig
 from guildhall.errors import UnavailableError
-from guildhall.formats.wire.custodian_messages import GetSessionKey
-from guildhall.formats.wire.step_messages import SessionKey
+from guildhall.wire.custodian_messages import GetSessionKey
+from guildhall.wire.step_messages import SessionKey
 from guildhall.worker import custodian_links as links
 
 SESSION_KEY = SessionKey(b"key", b"signature")

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.events import NodeDataChanged
-from guildhall.formats.wire.agent_messages import Ping
+from guildhall.accounting.control.events import NodeDataChanged
+from guildhall.wire.agent_messages import Ping
 from guildhall.worker.actions import Reject, Send
 from guildhall.worker.duplicates import CONTEST_SECONDS, PING_TIMEOUT_SECONDS
 from guildhall.worker.sessions import AgentSession

@@ -2,9 +2,9 @@ from collections import Counter
 
 import pytest
 
+from guildhall.accounting.control.events import NodeDataChanged
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.events import NodeDataChanged
-from guildhall.formats.wire.agent_messages import Hello
+from guildhall.wire.agent_messages import Hello
 from guildhall.worker.shard import Shard
 from tests.support.worker import NODE_IDS, WorkerHarness
 

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from guildhall.config import Disclosure
 from guildhall.errors import IntegrityError
-from guildhall.formats.wire.agent_messages import MESSAGE_VERSION, Hello
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 from guildhall.transport.tls import PeerIdentity
+from guildhall.wire.agent_messages import MESSAGE_VERSION, Hello
 from guildhall.worker.actions import Reject
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.sessions import AgentSession, SessionRegistry

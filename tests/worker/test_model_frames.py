@@ -6,11 +6,11 @@ import pytest
 
 from guildhall.agent.model_copies import ModelCopies
 from guildhall.dataplane.models import ModelState, ModelStep
-from guildhall.formats.wire.model_messages import MAX_KEPT_COUNT, ModelDelta, ModelSnapshot
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.update import compute_moment_factors
 from guildhall.transport.agent_handshake import AGENT_CHANNEL
 from guildhall.transport.connection import FRAME_HEADER
+from guildhall.wire.model_messages import MAX_KEPT_COUNT, ModelDelta, ModelSnapshot
+from guildhall.wire.step_messages import StepKey
 from guildhall.worker.model_frames import ModelFrames
 from tests.codecs.test_model_deltas import LENGTH, TRANSITION, UNIT, advance_model, create_model
 

@@ -1,10 +1,10 @@
 import pytest
 
+from guildhall.accounting.control.events import NodeDataChanged
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.events import NodeDataChanged
 from guildhall.config import Disclosure
-from guildhall.formats.wire.agent_messages import Hello, InputsMissing, VisitIdentity
-from guildhall.formats.wire.step_messages import MemberState
+from guildhall.wire.agent_messages import Hello, InputsMissing, VisitIdentity
+from guildhall.wire.step_messages import MemberState
 from guildhall.worker.visits import MIN_VISITS_PER_ORDER, SendModel
 from tests.support.worker import NODE_IDS, WorkerHarness
 

@@ -3,8 +3,8 @@
 import pytest
 
 from guildhall.accounting.entries import Reason
-from guildhall.formats.wire.agent_messages import Pong
 from guildhall.learning.verdict import PASSED
+from guildhall.wire.agent_messages import Pong
 from guildhall.worker.visits import RequestForward
 from tests.support.worker import TICK_SECONDS, WorkerHarness
 

@@ -1,10 +1,10 @@
 import pytest
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
-from guildhall.formats.wire.agent_messages import BackwardRequest, Hello, LocalReply, Pong, VisitFailed
-from guildhall.formats.wire.step_messages import WorkerStatus
+from guildhall.wire.agent_messages import BackwardRequest, Hello, LocalReply, Pong, VisitFailed
+from guildhall.wire.step_messages import WorkerStatus
 from guildhall.worker.attempts import LocalAttempt
 from guildhall.worker.shard import FilterJob, Shard
 from guildhall.worker.visits import RequestForward, TrunkJob

@@ -1,1 +1,4 @@
-"""Ledger records, balances, settlement and audit. No PyTorch; only export and payment files are read."""
+"""The ledger's contents and rules. No PyTorch; only export and payment files are read.
+
+The modules at this level define what is stored, and users import them. The packages replay and verify it.
+"""

@@ -12,11 +12,11 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import Event
-from guildhall.accounting.months import Month
+from guildhall.accounting.control.events import Event
+from guildhall.accounting.control.months import Month
+from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.pay.settlement import Payout, Settlement
 from guildhall.accounting.records import Head
-from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.errors import IntegrityError
 from guildhall.formats.exports import ExportWriter, read_export_bodies
 

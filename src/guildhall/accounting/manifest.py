@@ -164,7 +164,7 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     target_batch_size: Annotated[int, Meta(ge=1, le=1 << 24)] = 4096
     min_quota: Annotated[int, Meta(ge=1, le=65535)] = 2
-    # None adapts the quotas to the number of members; see accounting.quotas.
+    # None adapts the quotas to the number of members; see accounting.control.quotas.
     max_quota: Annotated[int, Meta(ge=1, le=65535)] | None = None
     # A distant member is visited once in at most this many steps, for that many times its quota. With 1,
     # every step waits for every member.
@@ -201,7 +201,7 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     task_weights: dict[str, Annotated[float, Meta(ge=0.001, le=100)]] = {}
     # A member whose rules have more probe samples in total contributes less often; see schedule.py.
     probe_sample_budget: Annotated[int, Meta(ge=64, le=1 << 17)] = 512
-    # Whether training pauses once the held-out losses no longer improve; see accounting/convergence.py.
+    # Whether training pauses once the held-out losses no longer improve; see accounting/steps/convergence.py.
     pause_on_convergence: bool = True
     # Of the weights and the gradient in a visit to a node that is not protected. "float32" is lossless, so a
     # step then equals centralized training. It is off because it moves four times the bytes for the same

@@ -7,9 +7,9 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from guildhall.accounting.events import Event
+from guildhall.accounting.control.events import Event
 from guildhall.accounting.manifest import ScoringMethod
-from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
+from guildhall.accounting.steps.validation_draw import DrawnRows, ValidationDraw
 from guildhall.formats.documents import decode_document
 from guildhall.formats.records import decode_stored_record
 from guildhall.formats.versions import RECORD_FORMAT
@@ -30,7 +30,7 @@ class ScoringSubset(Struct, frozen=True, array_like=True):
 
 
 class SupplementaryNoise(Struct, frozen=True, array_like=True):
-    """Noise that belongs to no member and earns nothing. See accounting.noise_floor for weight."""
+    """Noise that belongs to no member and earns nothing. See accounting.steps.noise_floor for weight."""
 
     source: Literal["custodian", "service"]
     weight: int

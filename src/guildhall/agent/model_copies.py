@@ -6,8 +6,8 @@ import numpy as np
 
 from guildhall.codecs.model_deltas import ModelCopy, apply_delta, compute_digest
 from guildhall.errors import InvalidInputError
-from guildhall.formats.wire.model_messages import ModelDigest, ModelSnapshot, ModelUpdate
 from guildhall.transport.tensors import view_tensor
+from guildhall.wire.model_messages import ModelDigest, ModelSnapshot, ModelUpdate
 
 logger = logging.getLogger(__name__)
 

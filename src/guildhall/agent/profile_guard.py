@@ -4,14 +4,14 @@ import logging
 import threading
 from pathlib import Path
 
-from guildhall.accounting.enforced_profiles import ClaimedProfile, EnforcedProfile, accept_claim
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile, EnforcedProfile, accept_claim
 from guildhall.accounting.profiles import DenyAll, describe_rules
 from guildhall.accounting.records import compute_sha256
 from guildhall.config import Settings, encode_config, load_config
 from guildhall.errors import InvalidInputError, ProfileRefusedError
 from guildhall.formats.versions import CONFIG_FORMAT
-from guildhall.formats.wire.agent_messages import BackwardRequest, ShareRequest, VisitRequest
 from guildhall.system.durable_files import create_directory, write_file_atomically
+from guildhall.wire.agent_messages import BackwardRequest, ShareRequest, VisitRequest
 
 logger = logging.getLogger(__name__)
 

@@ -12,7 +12,6 @@ import msgspec
 from guildhall.agent.known_workers import get_known_workers
 from guildhall.config import AgentConfig
 from guildhall.errors import GuildhallError, PermissionDeniedError
-from guildhall.formats.wire.agent_messages import CertificateRenewed, Rejection, RenewCertificate
 from guildhall.transport.agent_handshake import AGENT_CHANNEL, connect_to_worker
 from guildhall.transport.node_credentials import (
     read_identity,
@@ -25,6 +24,7 @@ from guildhall.transport.renewal import (
     get_renewal_time,
     require_certificate_of_key,
 )
+from guildhall.wire.agent_messages import CertificateRenewed, Rejection, RenewCertificate
 
 CHECK_INTERVAL_SECONDS = 3600.0
 MIN_RETRY_SECONDS = 5.0

@@ -15,7 +15,15 @@ from guildhall.agent.visits import VisitRunner
 from guildhall.config import AgentConfig, Endpoint
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import GuildhallError, ProfileRefusedError
-from guildhall.formats.wire.agent_messages import (
+from guildhall.system.computation_runner import MAX_INLINE_SECONDS, ComputationRunner
+from guildhall.transport.agent_handshake import (
+    AGENT_CHANNEL,
+    connect_to_worker,
+    receive_first_route,
+    receive_request,
+)
+from guildhall.transport.connection import Connection
+from guildhall.wire.agent_messages import (
     FirstReply,
     FirstRequest,
     Ping,
@@ -26,16 +34,8 @@ from guildhall.formats.wire.agent_messages import (
     VisitFailed,
     VisitRequest,
 )
-from guildhall.formats.wire.model_messages import ModelUpdate
-from guildhall.formats.wire.step_messages import Message
-from guildhall.system.computation_runner import MAX_INLINE_SECONDS, ComputationRunner
-from guildhall.transport.agent_handshake import (
-    AGENT_CHANNEL,
-    connect_to_worker,
-    receive_first_route,
-    receive_request,
-)
-from guildhall.transport.connection import Connection
+from guildhall.wire.model_messages import ModelUpdate
+from guildhall.wire.step_messages import Message
 
 # Receiving pauses while this many requests are unanswered.
 MAX_CONCURRENT_REQUESTS = 32

@@ -1,7 +1,8 @@
 """Writes each update that the node sends to its visit log, for `guildhall proof verify`."""
 
-from guildhall.accounting.skill_totals import name_gains
-from guildhall.formats.wire.agent_messages import (
+from guildhall.accounting.steps.skill_totals import name_gains
+from guildhall.proofs.visit_log import LoggedVisit, VisitLog, hash_skill_values
+from guildhall.wire.agent_messages import (
     BackwardReply,
     BackwardRequest,
     FirstRequest,
@@ -13,8 +14,7 @@ from guildhall.formats.wire.agent_messages import (
     ShareRequest,
     VisitRequest,
 )
-from guildhall.formats.wire.step_messages import Message
-from guildhall.proofs.visit_log import LoggedVisit, VisitLog, hash_skill_values
+from guildhall.wire.step_messages import Message
 
 
 class UpdateLogger:

@@ -1,8 +1,8 @@
 """Authentication of bearer tokens and authorization by role. No I/O."""
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import Change, TokenIssued, TokenRole
-from guildhall.accounting.tokens import get_expiry_time, hash_token, is_expired
+from guildhall.accounting.control.events import Change, TokenIssued, TokenRole
+from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.control.tokens import get_expiry_time, hash_token, is_expired
 from guildhall.errors import PermissionDeniedError
 from guildhall.ledger.control.restrictions import is_veto
 from guildhall.schemas.operations import Traits

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from starlette.datastructures import Headers
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from guildhall.accounting.events import TokenIssued
+from guildhall.accounting.control.events import TokenIssued
 from guildhall.api.access import authenticate_token, parse_bearer_token
 from guildhall.api.dashboard import is_dashboard_path
 from guildhall.api.rate_limits import AddressLimiter

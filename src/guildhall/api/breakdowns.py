@@ -7,18 +7,18 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from guildhall.accounting.adjustments import select_effective_adjustments
-from guildhall.accounting.breakdown import ADJUSTMENT, Cost, compute_costs, divide_amount
-from guildhall.accounting.control import Member
+from guildhall.accounting.control.adjustments import select_effective_adjustments
+from guildhall.accounting.control.epochs import get_generation
+from guildhall.accounting.control.months import Month
+from guildhall.accounting.control.state import Member
 from guildhall.accounting.entries import Entries, Status
-from guildhall.accounting.epochs import get_generation
-from guildhall.accounting.month_totals import MonthTotals
-from guildhall.accounting.month_values import MonthValues
-from guildhall.accounting.months import Month
+from guildhall.accounting.pay.breakdown import ADJUSTMENT, Cost, compute_costs, divide_amount
+from guildhall.accounting.pay.month_totals import MonthTotals
+from guildhall.accounting.pay.month_values import MonthValues
+from guildhall.accounting.pay.sample_losses import MemberEntries, MonthQuotas
+from guildhall.accounting.pay.settlement import Settlement, settle_totals
+from guildhall.accounting.pay.valuation import RULE_VERSION, value_months
 from guildhall.accounting.profiles import Rules
-from guildhall.accounting.sample_losses import MemberEntries, MonthQuotas
-from guildhall.accounting.settlement import Settlement, settle_totals
-from guildhall.accounting.valuation import RULE_VERSION, value_months
 from guildhall.api.cost_wording import describe_cost
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.control.metadata import LedgerView

@@ -12,8 +12,8 @@ from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from guildhall.accounting.epochs import get_generation
-from guildhall.accounting.months import Month
+from guildhall.accounting.control.epochs import get_generation
+from guildhall.accounting.control.months import Month
 from guildhall.accounting.records import compute_sha256
 from guildhall.errors import GuildhallError, UnavailableError
 from guildhall.ledger import signed_checkpoints

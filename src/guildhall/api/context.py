@@ -3,7 +3,7 @@
 import asyncio
 from dataclasses import dataclass, field
 
-from guildhall.accounting.events import Change, Event, TokenIssued
+from guildhall.accounting.control.events import Change, Event, TokenIssued
 from guildhall.api.access import authorize_change
 from guildhall.api.breakdowns import BreakdownReader
 from guildhall.api.checkpoint_signer import CheckpointSigner

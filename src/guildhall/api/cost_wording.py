@@ -1,7 +1,7 @@
 """The wording of a month's costs, for readers who are not engineers. No I/O."""
 
-from guildhall.accounting.adjustments import Adjustment
-from guildhall.accounting.breakdown import Cost
+from guildhall.accounting.control.adjustments import Adjustment
+from guildhall.accounting.pay.breakdown import Cost
 from guildhall.api.explanations import SKIP_CAUSES
 from guildhall.schemas.pay_schemas import BreakdownLine
 

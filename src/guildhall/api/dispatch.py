@@ -12,7 +12,7 @@ from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response
 from starlette.types import Send
 
-from guildhall.accounting.events import TokenIssued
+from guildhall.accounting.control.events import TokenIssued
 from guildhall.api.access import (
     authenticate_token,
     authorize_caller,

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from guildhall.accounting.control import Member
+from guildhall.accounting.control.state import Member
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.formats.entries import NOISE_NONCE_BYTES, Codec
 from guildhall.schemas import Entry, Visit

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from datetime import datetime
 from itertools import pairwise
 
-from guildhall.accounting.control import Member
+from guildhall.accounting.control.state import Member
 from guildhall.formats.entries import DISCOUNT_SCALE
 from guildhall.schemas import Entry
 from guildhall.schemas.pay_schemas import Cause, Explanation, Standing, describe_findings

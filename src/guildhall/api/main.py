@@ -13,7 +13,7 @@ from guildhall.config import ApiConfig
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.etcd.local_reads import LocalReadClient
+from guildhall.ledger.etcd.client.local_reads import LocalReadClient
 from guildhall.ledger.months.month_history import prepare_month_histories
 from guildhall.ledger.request_cost import MeteredExecutor
 from guildhall.system.metrics import start_metrics_server

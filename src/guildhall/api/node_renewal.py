@@ -8,17 +8,17 @@ from starlette.requests import Request
 from starlette.responses import Response
 from starlette.routing import Route
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import Change
+from guildhall.accounting.control.events import Change
+from guildhall.accounting.control.state import ControlState
 from guildhall.api.context import Services
 from guildhall.api.dispatch import decode_body, encode_unavailability, read_body, start_deadline
 from guildhall.api.renewals import record_renewal
 from guildhall.api.responses import encode_error, encode_result
 from guildhall.errors import GuildhallError, PermissionDeniedError, RateLimitError, UnavailableError
-from guildhall.formats.wire.agent_messages import SignedRenewal
 from guildhall.ledger.control.admission import Precondition
 from guildhall.schemas import NODE_RENEWAL_PATH, NodeCertificate
 from guildhall.transport.renewal import verify_renewal
+from guildhall.wire.agent_messages import SignedRenewal
 
 MAX_BODY_BYTES = 16 << 10
 # The previous certificate stays valid and due, so only this interval bounds a node's permanent records.

@@ -7,7 +7,7 @@ from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Literal, NamedTuple
 
-from guildhall.accounting.events import TokenIssued
+from guildhall.accounting.control.events import TokenIssued
 from guildhall.errors import RateLimitError
 from guildhall.ledger.request_cost import attribute_cost
 

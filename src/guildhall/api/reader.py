@@ -4,13 +4,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from guildhall.accounting.balances import Balances
+from guildhall.accounting.control.epochs import get_generation
+from guildhall.accounting.control.events import ProfileEdited
 from guildhall.accounting.entries import Status, decode_entries
-from guildhall.accounting.epochs import get_generation
-from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import StepRecord, compute_sha256, decode_record
-from guildhall.accounting.validation_draw import get_held_out_interval
+from guildhall.accounting.steps.balances import Balances
+from guildhall.accounting.steps.validation_draw import get_held_out_interval
 from guildhall.errors import NotFoundError
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.replication.replica_client import ReplicaClient

@@ -4,8 +4,8 @@ import contextlib
 import functools
 from collections.abc import Awaitable, Callable
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import Change, NodeEnrolled
+from guildhall.accounting.control.events import Change, NodeEnrolled
+from guildhall.accounting.control.state import ControlState
 from guildhall.errors import ConflictError
 from guildhall.ledger.control.admission import Precondition
 from guildhall.ledger.control.metadata import MetadataStore

@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.discounts import compute_discounts
-from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.quotas import allocate_batch, count_distinct_samples
-from guildhall.accounting.standings import UNIT
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.quotas import allocate_batch, count_distinct_samples
+from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.pay.discounts import compute_discounts
+from guildhall.accounting.steps.standings import UNIT
 from guildhall.formats.standings import FlatRows, copy_rows
 from guildhall.schemas.pay_schemas import Standing
 

@@ -11,7 +11,7 @@ from typing import Self
 import msgspec
 from msgspec.structs import asdict
 
-from guildhall.accounting.epochs import get_generation
+from guildhall.accounting.control.epochs import get_generation
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace import keys

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from guildhall.accounting.audit import AuditReport, audit_export
+from guildhall.accounting.audit.exports import AuditReport, audit_export
 from guildhall.cli.connection import API_URL_OPTION, CA_FILE_OPTION, TOKEN_FILE_OPTION, create_client
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.proof import ServiceKeyOption

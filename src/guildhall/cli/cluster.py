@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from guildhall.accounting.control import MAX_NODES_PER_MEMBER
+from guildhall.accounting.control.state import MAX_NODES_PER_MEMBER
 from guildhall.cli.host import (
     NamesOption,
     print_processes,

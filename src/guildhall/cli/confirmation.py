@@ -2,8 +2,8 @@
 
 import typer
 
-from guildhall.accounting.epochs import get_generation
-from guildhall.accounting.member_keys import ProfileTerms
+from guildhall.accounting.control.epochs import get_generation
+from guildhall.accounting.control.member_keys import ProfileTerms
 from guildhall.accounting.profiles import describe_rule
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
 from guildhall.cli.options import YesOption

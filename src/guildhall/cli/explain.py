@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from guildhall.accounting.money import parse_amount
+from guildhall.accounting.pay.money import parse_amount
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.manifest import Manifest, ModelSpec
 from guildhall.cli.options import YesOption
 from guildhall.cluster.admin import ADMIN_DIRECTORY, AdminDirectory

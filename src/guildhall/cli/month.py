@@ -8,11 +8,11 @@ import rich
 import typer
 from rich.table import Column, Table
 
-from guildhall.accounting.adjustments import Adjustment, select_effective_adjustments
-from guildhall.accounting.audit import audit_export
-from guildhall.accounting.currencies import Currency
-from guildhall.accounting.money import format_amount, parse_amount
-from guildhall.accounting.settlement import Settlement
+from guildhall.accounting.audit.exports import audit_export
+from guildhall.accounting.control.adjustments import Adjustment, select_effective_adjustments
+from guildhall.accounting.pay.currencies import Currency
+from guildhall.accounting.pay.money import format_amount, parse_amount
+from guildhall.accounting.pay.settlement import Settlement
 from guildhall.cli.audit import ExportArgument
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import YesOption

@@ -7,7 +7,7 @@ import typer
 from msgspec.structs import replace
 from rich.table import Column, Table
 
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.training import AssignmentsArgument, apply_assignments, print_fields

@@ -8,10 +8,10 @@ import typer
 from rich.table import Column, Table
 from rich.text import Text
 
-from guildhall.accounting.currencies import Currency
-from guildhall.accounting.money import format_amount
-from guildhall.accounting.reports import format_payments
-from guildhall.accounting.settlement import Payout
+from guildhall.accounting.pay.currencies import Currency
+from guildhall.accounting.pay.money import format_amount
+from guildhall.accounting.pay.reports import format_payments
+from guildhall.accounting.pay.settlement import Payout
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
 from guildhall.cli.month import MonthArgument, get_currency
 from guildhall.cli.options import JsonOption, print_json

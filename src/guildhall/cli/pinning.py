@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from guildhall.accounting.enforced_profiles import EnforcedProfile
+from guildhall.accounting.control.enforced_profiles import EnforcedProfile
 from guildhall.accounting.profiles import describe_rules
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import YesOption

@@ -7,9 +7,9 @@ import rich
 import typer
 from rich.table import Column, Table
 
-from guildhall.accounting.currencies import Currency
-from guildhall.accounting.money import format_amount, parse_amount
-from guildhall.accounting.payment_file import read_payments
+from guildhall.accounting.pay.currencies import Currency
+from guildhall.accounting.pay.money import format_amount, parse_amount
+from guildhall.accounting.pay.payment_file import read_payments
 from guildhall.cli.confirmation import confirm_profile, format_nodes
 from guildhall.cli.connection import pass_client
 from guildhall.cli.month import get_currency

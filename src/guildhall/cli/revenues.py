@@ -7,9 +7,9 @@ from pathlib import Path
 
 import typer
 
-from guildhall.accounting.currencies import Currency
-from guildhall.accounting.money import format_amount, parse_amount
-from guildhall.accounting.payment_file import read_treasurer_file
+from guildhall.accounting.pay.currencies import Currency
+from guildhall.accounting.pay.money import format_amount, parse_amount
+from guildhall.accounting.pay.payment_file import read_treasurer_file
 from guildhall.errors import InvalidInputError
 
 

@@ -9,7 +9,7 @@ from rich.filesize import decimal
 from rich.table import Table
 from rich.text import Text
 
-from guildhall.accounting.absences import LONG_ABSENCE_STEP_COUNT
+from guildhall.accounting.steps.absences import LONG_ABSENCE_STEP_COUNT
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client

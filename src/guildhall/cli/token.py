@@ -11,8 +11,8 @@ import rich
 import typer
 from rich.table import Column, Table
 
-from guildhall.accounting.events import TokenRole
-from guildhall.accounting.tokens import (
+from guildhall.accounting.control.events import TokenRole
+from guildhall.accounting.control.tokens import (
     DEFAULT_VALIDITY_DAYS,
     MAX_VALIDITY_DAYS,
     create_token,

@@ -10,17 +10,17 @@ import httpx
 import msgspec
 
 from guildhall import schemas
-from guildhall.accounting.adjustments import Adjustment
-from guildhall.accounting.currencies import Currency
-from guildhall.accounting.events import TokenRole
+from guildhall.accounting.control.adjustments import Adjustment
+from guildhall.accounting.control.events import TokenRole
+from guildhall.accounting.control.member_keys import SignedProfile
+from guildhall.accounting.control.months import Month, parse_month
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.tokens import DEFAULT_VALIDITY_DAYS
 from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
-from guildhall.accounting.member_keys import SignedProfile
-from guildhall.accounting.months import Month, parse_month
-from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.pool_sensitivity import PoolSensitivity
+from guildhall.accounting.pay.currencies import Currency
+from guildhall.accounting.pay.pool_sensitivity import PoolSensitivity
+from guildhall.accounting.pay.settlement import Payment, Payout, Settlement
 from guildhall.accounting.profiles import Profile, Rule
-from guildhall.accounting.settlement import Payment, Payout, Settlement
-from guildhall.accounting.tokens import DEFAULT_VALIDITY_DAYS
 from guildhall.client import signing
 from guildhall.client.key_files import list_key_directories
 from guildhall.data.examples import Example

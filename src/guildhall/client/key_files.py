@@ -9,8 +9,7 @@ from typing import Annotated
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Meta, json, structs
 
-from guildhall.accounting.manifest import Identifier
-from guildhall.accounting.member_keys import (
+from guildhall.accounting.control.member_keys import (
     KeyCertificate,
     ProfileStatement,
     ProfileTerms,
@@ -19,6 +18,7 @@ from guildhall.accounting.member_keys import (
     encode_certificate_message,
     encode_statement_message,
 )
+from guildhall.accounting.manifest import Identifier
 from guildhall.config import Settings, encode_config, load_config
 from guildhall.errors import InvalidInputError
 from guildhall.formats.versions import CONFIG_FORMAT

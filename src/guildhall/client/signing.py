@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from guildhall.accounting.member_keys import Purpose, SignedProfile, verify_signatures
+from guildhall.accounting.control.member_keys import Purpose, SignedProfile, verify_signatures
 from guildhall.accounting.profiles import (
     DenyAll,
     Profile,

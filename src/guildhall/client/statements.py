@@ -6,16 +6,16 @@ from itertools import pairwise
 
 import msgspec
 
-from guildhall.accounting.currencies import Currency
-from guildhall.accounting.money import format_amount
-from guildhall.accounting.reports import (
+from guildhall.accounting.pay.currencies import Currency
+from guildhall.accounting.pay.money import format_amount
+from guildhall.accounting.pay.reports import (
     STATEMENT_COLUMNS,
     SUMMARY_COLUMNS,
     StatementLine,
     format_statement,
     list_range_boundaries,
 )
-from guildhall.accounting.settlement import Settlement
+from guildhall.accounting.pay.settlement import Settlement
 from guildhall.client import Client
 from guildhall.errors import GuildhallError
 from guildhall.formats.entries import DISCOUNT_SCALE

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import httpx
 
-from guildhall.accounting.events import TokenRole
+from guildhall.accounting.control.events import TokenRole
 from guildhall.client import Client
 from guildhall.client.key_files import list_key_directories
 from guildhall.config import ServiceConfig, Settings, load_config

@@ -2,9 +2,9 @@
 
 from dataclasses import dataclass, field
 
-from guildhall.accounting.enforced_profiles import EnforcedProfile
-from guildhall.accounting.events import TokenIssued
-from guildhall.accounting.tokens import create_token, create_token_change
+from guildhall.accounting.control.enforced_profiles import EnforcedProfile
+from guildhall.accounting.control.events import TokenIssued
+from guildhall.accounting.control.tokens import create_token, create_token_change
 from guildhall.cluster.admin import STAFF_ROLES
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.errors import InvalidInputError

@@ -9,11 +9,11 @@ from rich.console import Console
 from rich.table import Column, Table
 
 from guildhall import schemas
-from guildhall.accounting.audit import audit_export
+from guildhall.accounting.audit.exports import audit_export
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.money import format_amount
+from guildhall.accounting.pay.money import format_amount
+from guildhall.accounting.pay.settlement import Settlement
 from guildhall.accounting.profiles import MaxSkillGain
-from guildhall.accounting.settlement import Settlement
 from guildhall.client import Client
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import ClusterSpec, MemberSpec, SyntheticValidation, create_synthetic_spec

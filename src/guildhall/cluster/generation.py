@@ -11,8 +11,8 @@ from typing import get_args
 
 from msgspec.structs import replace
 
+from guildhall.accounting.control.model_changes import carry_default_task
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.accounting.model_changes import carry_default_task
 from guildhall.cluster import admin
 from guildhall.cluster.credentials import (
     AGENT_AUTHORITY_NAME,

@@ -5,11 +5,11 @@ import time
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
-from guildhall.accounting import events
-from guildhall.accounting.currencies import get_default_decimal_count
+from guildhall.accounting.control import events
+from guildhall.accounting.control.months import get_calendar_month
 from guildhall.accounting.manifest import Manifest, ModelSpec, RetentionPolicy
-from guildhall.accounting.money import validate_currency_code
-from guildhall.accounting.months import get_calendar_month
+from guildhall.accounting.pay.currencies import get_default_decimal_count
+from guildhall.accounting.pay.money import validate_currency_code
 from guildhall.accounting.records import (
     compute_sha256,
 )

@@ -22,7 +22,7 @@ from guildhall.cluster.ports import allocate_ports
 from guildhall.cluster.spec import ClusterSpec
 from guildhall.config import DEFAULT_MIN_FREE_BYTES, ServiceConfig
 from guildhall.errors import GuildhallError, UnavailableError
-from guildhall.ledger.etcd.recovery import get_required_report_count
+from guildhall.ledger.etcd.supervisor.recovery import get_required_report_count
 from guildhall.system.limits import count_available_cores
 from guildhall.system.output_directory import create_output_directory
 

@@ -4,9 +4,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from guildhall.accounting.control import apply_events
-from guildhall.accounting.enforced_profiles import ClaimedProfile, EnforcedProfile, verify_claim
-from guildhall.accounting.events import Event, MemberKeysChanged
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile, EnforcedProfile, verify_claim
+from guildhall.accounting.control.events import Event, MemberKeysChanged
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.records import decode_record, encode_record
 from guildhall.client.key_files import create_recovery_key, encode_key, get_key_path
 from guildhall.cluster.seeding import Genesis

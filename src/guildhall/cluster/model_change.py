@@ -9,10 +9,10 @@ import numpy as np
 import safetensors.numpy
 from msgspec.structs import replace
 
-from guildhall.accounting.control import ControlState, apply_events
-from guildhall.accounting.events import Change, Event, ModelChanged, SkillRegistered
+from guildhall.accounting.control.events import Change, Event, ModelChanged, SkillRegistered
+from guildhall.accounting.control.model_changes import PERMANENT_MANIFEST_FIELDS, carry_default_task
+from guildhall.accounting.control.state import ControlState, apply_events
 from guildhall.accounting.manifest import Manifest, ModelSpec
-from guildhall.accounting.model_changes import PERMANENT_MANIFEST_FIELDS, carry_default_task
 from guildhall.accounting.records import Head
 from guildhall.cluster import genesis
 from guildhall.cluster.generation import complete_existing_model

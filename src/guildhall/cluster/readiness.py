@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from guildhall.config import ReplicaEndpoint, ServiceConfig, TlsConfig, Topology
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import UnavailableError
-from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
-from guildhall.ledger.etcd.recovery import has_enough_participants
+from guildhall.ledger.etcd.client.gateway import Gateway, create_session, get_client_url
+from guildhall.ledger.etcd.supervisor.recovery import has_enough_participants
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.configuration import CONFIGURATION_READ, track_configuration
 from guildhall.ledger.keyspace.transactions import Get

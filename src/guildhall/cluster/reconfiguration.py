@@ -11,10 +11,10 @@ from guildhall.config import ServiceConfig
 from guildhall.config.cluster import ADOPTED_VERSION, ClusterConfiguration
 from guildhall.errors import ConflictError, UnavailableError
 from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.etcd.client import DEADLINE_FACTOR
-from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
-from guildhall.ledger.etcd.membership import Membership, read_membership
-from guildhall.ledger.etcd.transitions import (
+from guildhall.ledger.etcd.client.gateway import Gateway, create_session, get_client_url
+from guildhall.ledger.etcd.client.store import DEADLINE_FACTOR
+from guildhall.ledger.etcd.supervisor.membership import Membership, read_membership
+from guildhall.ledger.etcd.supervisor.transitions import (
     Blocked,
     ReplicaState,
     check_desired_replicas,

@@ -6,7 +6,8 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta
 from msgspec.structs import replace
 
-from guildhall.accounting.events import SampleLimit
+from guildhall.accounting.control.events import SampleLimit
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.manifest import (
     MAX_IDENTIFIER_LENGTH,
     Identifier,
@@ -14,7 +15,6 @@ from guildhall.accounting.manifest import (
     RetentionPolicy,
     TrainingPolicy,
 )
-from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import Rules
 from guildhall.accounting.records import compute_sha256
 from guildhall.config import (

@@ -15,8 +15,8 @@ from numpy.typing import NDArray
 from guildhall.backends.vector_kernels import Array, Input, Output
 from guildhall.backends.vector_lanes import Lanes
 from guildhall.errors import InvalidInputError
-from guildhall.formats.wire.model_messages import BytePlanes
 from guildhall.system.zeros import get_zeros
+from guildhall.wire.model_messages import BytePlanes
 
 PLANE_COUNT = 4
 PLANE_INPUTS = (Input(np.uint8),) * PLANE_COUNT

@@ -16,7 +16,7 @@ from guildhall.backends.vector_lanes import Lanes
 from guildhall.codecs import byte_planes
 from guildhall.codecs.byte_planes import PLANE_COUNT, PLANE_INPUTS, PLANE_OUTPUTS
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.model_messages import ModelDelta, ModelDigest, MomentFactors
+from guildhall.wire.model_messages import ModelDelta, ModelDigest, MomentFactors
 
 _MAX_UNIT_COUNT = 2.0**30
 _VECTOR, _NUMBER = Input(np.float32), Scalar(np.float32)

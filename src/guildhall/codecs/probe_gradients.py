@@ -13,7 +13,7 @@ from guildhall.backends.vector_kernels import Array, Block, Input, Output, Scala
 from guildhall.backends.vector_lanes import Lanes
 from guildhall.codecs import byte_planes
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.model_messages import ProbeGradient
+from guildhall.wire.model_messages import ProbeGradient
 
 # Levels per mean magnitude. The entropy is then at most log2(2e times this), or 8.6 bits.
 LEVEL_COUNT = 72

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.noise_floor import compute_deviation, compute_weight
+from guildhall.accounting.steps.noise_floor import compute_deviation, compute_weight
 from guildhall.backends.vector_kernels import Array, Block, Input, Output, Scalar, define_kernel
 from guildhall.backends.vector_lanes import Lanes
 from guildhall.codecs.noise import NOISE_PARAMETERS, Noise, get_quantiles, load_noise

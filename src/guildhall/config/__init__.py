@@ -7,7 +7,7 @@ from typing import Annotated, Literal, Self, TypeVar
 
 import msgspec
 
-from guildhall.accounting.enforced_profiles import EnforcedProfile
+from guildhall.accounting.control.enforced_profiles import EnforcedProfile
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.errors import InvalidInputError
 from guildhall.formats.migrations import migrate_config

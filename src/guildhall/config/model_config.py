@@ -13,7 +13,7 @@ import msgspec
 import tomlkit
 from tomlkit.items import AoT, Table
 
-from guildhall.accounting.enforced_profiles import EnforcedProfile
+from guildhall.accounting.control.enforced_profiles import EnforcedProfile
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.config import Endpoint, load_config
 from guildhall.system.durable_files import replace_file_atomically

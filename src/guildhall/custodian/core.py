@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from guildhall.accounting.noise_floor import count_admitted_members
+from guildhall.accounting.steps.noise_floor import count_admitted_members
 from guildhall.custodian.jobs import (
     AcceptedShare,
     CheckJob,
@@ -24,10 +24,10 @@ from guildhall.custodian.jobs import (
 from guildhall.dataplane.arena import Arena, Shared
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.custodian_messages import CheckShares, OfferBasis, Omission, ReleaseSum, SetBasis
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.projections import Projector, compute_group_size
 from guildhall.protection.sealing import SeedOpener
+from guildhall.wire.custodian_messages import CheckShares, OfferBasis, Omission, ReleaseSum, SetBasis
+from guildhall.wire.step_messages import StepKey
 
 # A step ends without a sum after more failures than this per checker, because its shares may cause them.
 MAX_FAILURES_PER_CHECKER = 2

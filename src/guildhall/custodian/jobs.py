@@ -7,13 +7,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from guildhall.accounting.noise_floor import compute_supplement_weights, scale_deviation
+from guildhall.accounting.steps.noise_floor import compute_supplement_weights, scale_deviation
 from guildhall.codecs.shares import Share, create_custodian_share
 from guildhall.dataplane.arena import Arena, Shared
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.custodian_messages import Basis, Omission, ReleasedSum, SealedShare, ShareContext
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.key_streams import expand_mask_bits
 from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, draw_noise, expand_noise
 from guildhall.protection.projections import (
@@ -25,6 +23,8 @@ from guildhall.protection.projections import (
     estimate_norm,
 )
 from guildhall.protection.sealing import SeedOpener, ShareSeeds
+from guildhall.wire.custodian_messages import Basis, Omission, ReleasedSum, SealedShare, ShareContext
+from guildhall.wire.step_messages import StepKey
 
 # Each worker has its own rows, which last several steps.
 _get_random_rows = functools.lru_cache(128)(RandomRows)

@@ -9,10 +9,10 @@ from typing import NamedTuple
 from guildhall.config import CustodianConfig
 from guildhall.custodian.core import CustodianCore
 from guildhall.custodian.jobs import CheckJob, CheckResult
-from guildhall.formats.wire import custodian_messages as messages
-from guildhall.formats.wire.protocols import CUSTODIAN_PROTOCOL
 from guildhall.transport.rpc import serve_rpc
 from guildhall.transport.tls import PeerIdentity, create_tls_context
+from guildhall.wire import custodian_messages as messages
+from guildhall.wire.protocols import CUSTODIAN_PROTOCOL
 
 logger = logging.getLogger(__name__)
 

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.quotas import DIGEST_SEPARATOR
+from guildhall.accounting.control.quotas import DIGEST_SEPARATOR
 from guildhall.accounting.records import compute_sha256
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.documents import Document, Sample

@@ -18,7 +18,7 @@ __all__ = ["Dataset", "DatasetChangedError", "open_dataset"]
 
 class Dataset(Protocol):
     sample_count: int
-    # A SHA-256 digest that changes whenever a sample does. See also accounting.quotas.DIGEST_SEPARATOR.
+    # A SHA-256 digest that changes whenever a sample does. See accounting.control.quotas.DIGEST_SEPARATOR.
     digest: str
 
     def read_batch(self, indexes: Indexes) -> Batch:

@@ -27,9 +27,9 @@ from numpy.typing import NDArray
 from guildhall.dataplane.descriptors import is_descriptor_open, open_descriptor, share_descriptor
 from guildhall.errors import GuildhallError, IntegrityError
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.peer_messages import Handle, SharedDescriptor
 from guildhall.system.limits import describe_error
 from guildhall.system.runtime import create_memory_file
+from guildhall.wire.peer_messages import Handle, SharedDescriptor
 
 T = TypeVar("T")
 

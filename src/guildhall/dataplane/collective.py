@@ -15,9 +15,9 @@ from numpy.typing import NDArray
 
 from guildhall.dataplane.peers import PeerNetwork
 from guildhall.errors import IntegrityError
-from guildhall.formats.wire.peer_messages import Topic, VectorSlice
-from guildhall.formats.wire.step_messages import HostLayout
 from guildhall.system.slices import split_range
+from guildhall.wire.peer_messages import Topic, VectorSlice
+from guildhall.wire.step_messages import HostLayout
 
 # A smaller slice costs more in messages than it saves in its owner's bandwidth.
 MIN_SLICE_BYTES = 16 << 10

@@ -5,7 +5,7 @@ import hashlib
 import os
 from pathlib import Path
 
-from guildhall.formats.wire.peer_messages import SharedDescriptor
+from guildhall.wire.peer_messages import SharedDescriptor
 
 # The lines of /proc/PID/status that the kernel compares before it opens /proc/PID/fd for another process.
 _CREDENTIAL_FIELDS = ("Uid:", "Gid:", "CapPrm:", "CapEff:")

@@ -6,8 +6,8 @@ from typing import Any, cast
 
 from guildhall.dataplane.arena import Arena, Shared
 from guildhall.dataplane.peers import PeerNetwork
-from guildhall.formats.wire.peer_messages import SharedValue, Topic
-from guildhall.formats.wire.step_messages import HostLayout
+from guildhall.wire.peer_messages import SharedValue, Topic
+from guildhall.wire.step_messages import HostLayout
 
 
 class HostGroup:

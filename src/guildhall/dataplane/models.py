@@ -6,10 +6,10 @@ from typing import NamedTuple
 from guildhall.accounting.records import Head
 from guildhall.dataplane.arena import ExpiredHandleError, Shared
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.model_messages import MomentFactors
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.training.training_state import load_training_state
+from guildhall.wire.model_messages import MomentFactors
+from guildhall.wire.step_messages import StepKey
 
 
 class ModelStep(NamedTuple):

@@ -9,8 +9,6 @@ from typing import Any
 import msgspec
 
 from guildhall.config import Endpoint, Topology
-from guildhall.formats.wire.peer_messages import PeerMessage, Topic
-from guildhall.formats.wire.protocols import PEER_PROTOCOL
 from guildhall.transport.congestion import CongestionDetector
 from guildhall.transport.connection import (
     Channel,
@@ -19,6 +17,8 @@ from guildhall.transport.connection import (
     encode_frame,
     open_connection,
 )
+from guildhall.wire.peer_messages import PeerMessage, Topic
+from guildhall.wire.protocols import PEER_PROTOCOL
 
 # A handshake takes several round trips, and an epoch's first step starts one with every other host at once.
 CONNECT_TIMEOUT_FACTOR = 3

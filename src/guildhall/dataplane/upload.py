@@ -7,9 +7,9 @@ from guildhall.accounting.records import StepPayload, chain_records, compute_sha
 from guildhall.dataplane.models import ModelKey, ModelStore
 from guildhall.errors import GuildhallError
 from guildhall.formats.weights import decode_checkpoint, encode_checkpoint, encode_weights
-from guildhall.formats.wire.step_messages import StoreResult, StoreSteps
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.transport.rpc import get_error_name
+from guildhall.wire.step_messages import StoreResult, StoreSteps
 
 
 async def store_steps(

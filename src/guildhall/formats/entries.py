@@ -62,7 +62,7 @@ ENTRY_DTYPE = np.dtype(
         ("trunk_norm", "<f4"),
         # Also zero unless applied: how many of the member's samples were looked up since its last applied
         # entry, and how many of those were last seen from itself, from another member or in the validation
-        # pool. recency is the novelty that those samples lack; see accounting.standings.
+        # pool. recency is the novelty that those samples lack; see accounting.steps.standings.
         ("compared_count", "<u2"),
         ("repeat_count", "<u2"),
         ("copy_count", "<u2"),
@@ -80,7 +80,7 @@ ENTRY_DTYPE = np.dtype(
         ("skill_gains", "<i8", (MAX_TOTAL_RULE_COUNT,)),
         # 1 if the entry was stored in version 1.
         ("is_migrated", "u1"),
-        # The member's period is 2 ** period_exponent; see accounting.schedule.
+        # The member's period is 2 ** period_exponent; see accounting.steps.schedule.
         ("period_exponent", "u1"),
         # 1 if the path is that of a node that sends shares. Its update is then in fixed point, and
         # update_norm and score are estimates; see docs/privacy.md.
@@ -90,7 +90,7 @@ ENTRY_DTYPE = np.dtype(
         ("has_noise", "u1"),
         ("noise_nonce", "u1", (NOISE_NONCE_BYTES,)),
         # Zero unless is_protected: the part of discount that shrinks the update, but does not lower the count
-        # of its samples. See accounting.discounts.compute_norm_discounts.
+        # of its samples. See accounting.pay.discounts.compute_norm_discounts.
         ("norm_discount", "<u2"),
         # Zero unless applied. Per sample and before the discount; see learning.label_products.
         ("label_product", "<i4"),

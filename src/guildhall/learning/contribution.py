@@ -8,9 +8,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import FINGERPRINT_SIZE, Entries
-from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.steps.fingerprints import Fingerprinter
 from guildhall.backends.vector_kernels import Array, Block, Input, Output, define_kernel
 from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
 from guildhall.formats.weights import Vector

@@ -19,7 +19,7 @@ from guildhall.accounting.profiles import (
     MaxUpdateNorm,
     Rule,
 )
-from guildhall.accounting.skill_totals import MemberTotals, get_allowed_gain
+from guildhall.accounting.steps.skill_totals import MemberTotals, get_allowed_gain
 from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector
 from guildhall.learning.vectors import compute_norm

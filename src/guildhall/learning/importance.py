@@ -9,7 +9,7 @@ Every host computes the same draw from the same losses, so this module uses no t
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw, encode_drawn_rows
+from guildhall.accounting.steps.validation_draw import DrawnRows, ValidationDraw, encode_drawn_rows
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.hashing import hash_counter
 from guildhall.learning.sampling import Floats, compute_inclusion_probabilities, list_strata

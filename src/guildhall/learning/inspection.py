@@ -7,9 +7,9 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, Status, create_entries
-from guildhall.accounting.standings import RECENCY_SCALE, REPEAT_COLUMNS, LabelControls
+from guildhall.accounting.steps.standings import RECENCY_SCALE, REPEAT_COLUMNS, LabelControls
 from guildhall.data.batch import IntArray
 from guildhall.learning.class_statistics import ClassStatistics, get_class_indexes
 from guildhall.learning.duplicates import NOVELTY_WINDOW_STEPS, DuplicateIndex, Matches

@@ -6,10 +6,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, Status
-from guildhall.accounting.noise_floor import count_floor_samples
-from guildhall.accounting.standings import (
+from guildhall.accounting.steps.noise_floor import count_floor_samples
+from guildhall.accounting.steps.standings import (
     HORIZON_SAMPLES,
     LABEL_COLUMNS,
     MAX_LABEL_SAMPLES,

@@ -17,8 +17,8 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS
 from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
-from guildhall.accounting.noise_floor import compute_deviation, compute_weight
-from guildhall.accounting.standings import UNIT, LabelControls
+from guildhall.accounting.steps.noise_floor import compute_deviation, compute_weight
+from guildhall.accounting.steps.standings import UNIT, LabelControls
 from guildhall.backends.vector_kernels import Array, Block, Input, Output, define_kernel
 from guildhall.data.batch import Batch, count_labels
 from guildhall.data.hashing import derive_seed

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.control import ControlState, list_changed_members
+from guildhall.accounting.control.state import ControlState, list_changed_members
 from guildhall.accounting.entries import Entries, Status
 from guildhall.data.batch import IntArray
 from guildhall.learning.duplicates import Origins

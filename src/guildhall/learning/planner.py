@@ -5,9 +5,9 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.control import Member, Node
+from guildhall.accounting.control.quotas import DIGEST_SEPARATOR
+from guildhall.accounting.control.state import Member, Node
 from guildhall.accounting.entries import Entries
-from guildhall.accounting.quotas import DIGEST_SEPARATOR
 from guildhall.data.batch import Indexes
 from guildhall.data.hashing import derive_seed, hash_counter
 from guildhall.formats.versions import RECORD_FORMAT

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
+from guildhall.accounting.steps.validation_draw import DrawnRows, ValidationDraw
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.hashing import hash_counter
 from guildhall.formats.weights import Vector

@@ -14,7 +14,7 @@ from prometheus_client import Gauge
 from guildhall.config import ApiConfig, ServiceConfig
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import GuildhallError
-from guildhall.ledger.etcd.client import EtcdClient
+from guildhall.ledger.etcd.client.store import EtcdClient
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get, Put, RevisionCondition, TransactionStore
 from guildhall.schemas import CertificateExpiry

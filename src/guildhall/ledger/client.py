@@ -5,7 +5,7 @@ from typing import Self
 from guildhall.config import TlsConfig, Topology
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.ledger.control.metadata import MetadataStore
-from guildhall.ledger.etcd.client import EtcdClient
+from guildhall.ledger.etcd.client.store import EtcdClient
 from guildhall.ledger.months.treasury import Treasury
 from guildhall.ledger.replication.replica_client import ReplicaClient
 

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from guildhall.errors import ConflictError
-from guildhall.ledger.etcd.commit_position import COMMIT_POSITION_FILE_NAME
+from guildhall.ledger.etcd.supervisor.commit_position import COMMIT_POSITION_FILE_NAME
 from guildhall.system.durable_files import create_directory, sync_directory
 
 REPLACED_PREFIX = "replaced-"

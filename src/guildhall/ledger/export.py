@@ -2,9 +2,8 @@
 
 from collections.abc import AsyncIterator, Awaitable
 
-from guildhall.accounting.balances import encode_balances
+from guildhall.accounting.control.events import list_event_assets
 from guildhall.accounting.entries import decode_entries, encode_entries, redact_entries
-from guildhall.accounting.events import list_event_assets
 from guildhall.accounting.export_format import (
     AssetFrame,
     BalancesFrame,
@@ -16,8 +15,9 @@ from guildhall.accounting.export_format import (
     StepFrame,
     create_members_frame,
 )
+from guildhall.accounting.pay.weighted_totals import WeightedTotals
 from guildhall.accounting.records import GENESIS_STEP, Head, decode_record
-from guildhall.accounting.weighted_totals import WeightedTotals
+from guildhall.accounting.steps.balances import encode_balances
 from guildhall.errors import ExpiredError, NotFoundError
 from guildhall.formats.exports import FORMAT_LINE
 from guildhall.ledger.client import LedgerClient

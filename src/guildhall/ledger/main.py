@@ -10,7 +10,7 @@ from guildhall.errors import InvalidInputError
 from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.data_directory import lock_data_directory
-from guildhall.ledger.etcd.supervisor import EtcdSupervisor
+from guildhall.ledger.etcd.supervisor.runner import EtcdSupervisor
 from guildhall.ledger.replica.server import ReplicaServer
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.upgrade import upgrade_data_directory

@@ -4,8 +4,8 @@ import contextlib
 from pathlib import Path
 
 from guildhall.errors import IntegrityError
-from guildhall.ledger.etcd.bootstrap import BOOTSTRAP_FILE_NAME, read_bootstrap
-from guildhall.ledger.etcd.promise import ETCD_DIRECTORY_NAME, read_promise, write_promise
+from guildhall.ledger.etcd.supervisor.bootstrap import BOOTSTRAP_FILE_NAME, read_bootstrap
+from guildhall.ledger.etcd.supervisor.promise import ETCD_DIRECTORY_NAME, read_promise, write_promise
 from guildhall.ledger.store.step_store import StepStore
 
 

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from guildhall.accounting.member_keys import verify_signatures
+from guildhall.accounting.control.member_keys import verify_signatures
 from guildhall.client import Client
 from guildhall.client.key_files import create_recovery_key, find_signing_key, read_recovery_key, write_key
 from guildhall.client.signing import sign_context

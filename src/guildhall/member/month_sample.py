@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from guildhall.accounting.months import find_month
+from guildhall.accounting.control.months import find_month
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.client import Client
 from guildhall.config import AgentConfig

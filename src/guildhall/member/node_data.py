@@ -10,7 +10,7 @@ import weakref
 from collections.abc import Iterator
 from pathlib import Path
 
-from guildhall.accounting.quotas import DIGEST_SEPARATOR
+from guildhall.accounting.control.quotas import DIGEST_SEPARATOR
 from guildhall.config import AgentConfig, FileSource
 from guildhall.data.examples import Document, stream_documents
 from guildhall.data.file_dataset import FileDataset

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from guildhall.accounting.enforced_profiles import ClaimedProfile, EnforcedProfile, verify_claim
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile, EnforcedProfile, verify_claim
 from guildhall.client import Client
 from guildhall.errors import ConflictError
 from guildhall.member.keys import create_keys

@@ -17,7 +17,6 @@ from guildhall.data.index.report import describe_usage, list_problems, require_s
 from guildhall.data.sources import open_dataset
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import GuildhallError, InvalidInputError, PermissionDeniedError, UnavailableError
-from guildhall.formats.wire.agent_messages import MESSAGE_VERSION, Hello, Route
 from guildhall.member.checks import Check
 from guildhall.member.node_data import index_current_files
 from guildhall.models.disclosure import check_disclosure
@@ -36,6 +35,7 @@ from guildhall.transport.connection import Connection, ConnectionClosedError, Pr
 from guildhall.transport.node_credentials import read_identity, require_writable_credentials
 from guildhall.transport.renewal import find_authority_warning
 from guildhall.transport.tls import create_tls_context
+from guildhall.wire.agent_messages import MESSAGE_VERSION, Hello, Route
 
 MIN_REMAINING_VALIDITY = timedelta(days=30)
 

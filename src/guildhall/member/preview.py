@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from guildhall.accounting.entries import Status
-from guildhall.accounting.skill_totals import MemberTotals, advance_member_totals
+from guildhall.accounting.steps.skill_totals import MemberTotals, advance_member_totals
 from guildhall.client import Client
 from guildhall.config import AgentConfig
 from guildhall.data.sources import DatasetChangedError

@@ -4,10 +4,10 @@ import time
 
 import msgspec
 
-from guildhall.accounting.control import ControlState, validate_rules
-from guildhall.accounting.events import SkillRegistered
+from guildhall.accounting.control.events import SkillRegistered
+from guildhall.accounting.control.state import ControlState, validate_rules
 from guildhall.accounting.profiles import Profile, Rule, Rules, describe_rules, get_skill_names
-from guildhall.accounting.schedule import compute_profile_interval
+from guildhall.accounting.steps.schedule import compute_profile_interval
 from guildhall.client import Client
 from guildhall.errors import ConflictError, InvalidInputError, UnavailableError
 from guildhall.member.profile_file import ProfileDraft

@@ -7,9 +7,9 @@ from typing import NamedTuple
 import numpy as np
 
 from guildhall import schemas
-from guildhall.accounting.noise_floor import count_floor_samples
 from guildhall.accounting.profiles import Rule, get_skill_names
-from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.accounting.steps.noise_floor import count_floor_samples
+from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.client import Client
 from guildhall.codecs.probe_gradients import choose_level_size, compute_product_error
 from guildhall.codecs.visits import derive_weights_seed
@@ -20,7 +20,6 @@ from guildhall.data.sources import Dataset, DatasetChangedError
 from guildhall.errors import InvalidInputError
 from guildhall.formats.entries import Codec
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.exclusion import count_tasks, list_excluded_tasks, omit_tasks
 from guildhall.learning.filter import RuleContext, evaluate_rules
@@ -40,6 +39,7 @@ from guildhall.protection.noise_keys import (
     read_noise_key,
 )
 from guildhall.protection.updates import UpdateNoise, create_update
+from guildhall.wire.step_messages import StepKey
 
 # In units of an 8-bit gradient or a 16-bit share: by how much float32 results differ between processors.
 BOUNDARY_MARGIN = 2.0**-11

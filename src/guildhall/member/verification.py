@@ -7,9 +7,9 @@ from itertools import zip_longest
 import numpy as np
 
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Status
-from guildhall.accounting.fingerprints import Fingerprinter
-from guildhall.accounting.noise_floor import SAMPLE_WEIGHT, compute_noise_terms
 from guildhall.accounting.profiles import DenyAll, Rules, SkillRule
+from guildhall.accounting.steps.fingerprints import Fingerprinter
+from guildhall.accounting.steps.noise_floor import SAMPLE_WEIGHT, compute_noise_terms
 from guildhall.client import Client
 from guildhall.config import AgentConfig
 from guildhall.data.sources import DatasetChangedError

@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.accounting.noise_floor import MINILM_NAME
+from guildhall.accounting.steps.noise_floor import MINILM_NAME
 
 MINILM_WEIGHTS_SHA256 = "53aa51172d142c89d9012cce15ae4d6cc0ca6895895114379cacb4fab128d9db"
 

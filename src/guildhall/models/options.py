@@ -6,7 +6,7 @@ from typing import TypeVar
 import msgspec
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.accounting.noise_floor import MIN_SAMPLE_COUNT, get_min_sample_count
+from guildhall.accounting.steps.noise_floor import MIN_SAMPLE_COUNT, get_min_sample_count
 from guildhall.data.masking import MASK_TOKEN_OPTION
 from guildhall.data.pretrained_inputs import POOLING_OPTION, read_checkpoint_pooling
 from guildhall.data.tokenizer import load_tokenizer

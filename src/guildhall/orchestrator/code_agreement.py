@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Mapping
 
 from guildhall.accounting.manifest import PRECISE_OUTPUT_TOLERANCE, is_same_output
-from guildhall.formats.wire.step_messages import WorkerStatus
+from guildhall.wire.step_messages import WorkerStatus
 
 
 def describe_code_mismatch(statuses: Mapping[str, WorkerStatus]) -> str | None:

@@ -10,13 +10,6 @@ import msgspec
 
 from guildhall.config import Endpoint, OrchestratorConfig
 from guildhall.config.cluster import ConfigurationTracker
-from guildhall.formats.wire.protocols import ORCHESTRATOR_PROTOCOL
-from guildhall.formats.wire.step_messages import (
-    LeaderLost,
-    MeasuredVisits,
-    UpdateConfiguration,
-    WorkerMessage,
-)
 from guildhall.orchestrator.metrics import CONNECTED_WORKERS
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.standby import replay_visits
@@ -32,6 +25,13 @@ from guildhall.transport.connection import (
 from guildhall.transport.routes import Router
 from guildhall.transport.slow_peers import SlowPeerDetector, probe_peers
 from guildhall.transport.tls import create_tls_context
+from guildhall.wire.protocols import ORCHESTRATOR_PROTOCOL
+from guildhall.wire.step_messages import (
+    LeaderLost,
+    MeasuredVisits,
+    UpdateConfiguration,
+    WorkerMessage,
+)
 
 RECONNECT_DELAY_SECONDS = 0.1
 

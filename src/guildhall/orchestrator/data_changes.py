@@ -2,9 +2,9 @@
 
 from collections.abc import Iterable
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import NodeDataChanged
-from guildhall.formats.wire.step_messages import WorkerStatus
+from guildhall.accounting.control.events import NodeDataChanged
+from guildhall.accounting.control.state import ControlState
+from guildhall.wire.step_messages import WorkerStatus
 
 
 def select_data_changes(statuses: Iterable[WorkerStatus], control: ControlState) -> list[NodeDataChanged]:

@@ -7,8 +7,8 @@ import random
 import time
 from dataclasses import dataclass
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import NodeDataChanged, NodeEnrolled
+from guildhall.accounting.control.events import NodeDataChanged, NodeEnrolled
+from guildhall.accounting.control.state import ControlState
 from guildhall.errors import (
     ConflictError,
     GuildhallError,
@@ -16,7 +16,6 @@ from guildhall.errors import (
     RateLimitError,
     UnavailableError,
 )
-from guildhall.formats.wire.step_messages import StoreResult, WorkerMessage
 from guildhall.ledger.control.lost_certificates import is_lost_certificate
 from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.training.leadership import Leadership
@@ -30,6 +29,7 @@ from guildhall.orchestrator.storage import RETRY_DELAY_SECONDS, LedgerWriter
 from guildhall.orchestrator.uploads import Uploader
 from guildhall.schemas import WarmUp
 from guildhall.transport.routes import Router
+from guildhall.wire.step_messages import StoreResult, WorkerMessage
 
 TICK_SECONDS = 0.05
 # How often the control log is read while no step begins, and how often data changes are appended to it.

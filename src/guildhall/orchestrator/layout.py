@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping
 
 from guildhall.config import Endpoint
-from guildhall.formats.wire.step_messages import HostLayout
+from guildhall.wire.step_messages import HostLayout
 
 # With this many workers on a host, its coordinator visits only members that no other worker can. Its own
 # visits would delay every probe and model that the others wait for.

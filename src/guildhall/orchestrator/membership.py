@@ -5,12 +5,19 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-from guildhall.accounting.absences import UNSCHEDULED_REASONS
-from guildhall.accounting.control import ControlState, apply_events
+from guildhall.accounting.control.events import Event
+from guildhall.accounting.control.state import ControlState, apply_events
 from guildhall.accounting.entries import Entries, Reason, Status
-from guildhall.accounting.events import Event
 from guildhall.accounting.records import Head
-from guildhall.formats.wire.step_messages import (
+from guildhall.accounting.steps.absences import UNSCHEDULED_REASONS
+from guildhall.orchestrator.assignment import Shards, assign_members, choose_candidates
+from guildhall.orchestrator.code_agreement import describe_code_mismatch
+from guildhall.orchestrator.layout import group_workers, list_dedicated_coordinators
+from guildhall.orchestrator.noise_plans import Flags, StatusReader, choose_session_key, plan_noise
+from guildhall.orchestrator.sends import Send
+from guildhall.orchestrator.workers import WorkerPool
+from guildhall.transport.routes import Route, RouteIndexes, Router, name_routes
+from guildhall.wire.step_messages import (
     HostLayout,
     SessionKey,
     StartEpoch,
@@ -19,13 +26,6 @@ from guildhall.formats.wire.step_messages import (
     UpdateRoutes,
     WorkerStatus,
 )
-from guildhall.orchestrator.assignment import Shards, assign_members, choose_candidates
-from guildhall.orchestrator.code_agreement import describe_code_mismatch
-from guildhall.orchestrator.layout import group_workers, list_dedicated_coordinators
-from guildhall.orchestrator.noise_plans import Flags, StatusReader, choose_session_key, plan_noise
-from guildhall.orchestrator.sends import Send
-from guildhall.orchestrator.workers import WorkerPool
-from guildhall.transport.routes import Route, RouteIndexes, Router, name_routes
 
 REBALANCE_INTERVAL_SECONDS = 1.0
 # Training pauses once this many consecutive updates of every member that can contribute were invalid.

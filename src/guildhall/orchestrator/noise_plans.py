@@ -9,9 +9,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.noise_floor import count_admitted_members
-from guildhall.formats.wire.step_messages import SessionKey, WorkerStatus
+from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.steps.noise_floor import count_admitted_members
+from guildhall.wire.step_messages import SessionKey, WorkerStatus
 
 Flags = NDArray[np.bool_]
 _NO_MINIMUM = np.iinfo(np.int64).max

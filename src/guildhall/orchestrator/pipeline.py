@@ -12,13 +12,12 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from guildhall.accounting.absences import list_stopped_members
+from guildhall.accounting.control.events import Event
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.events import Event
-from guildhall.accounting.progress import Progress, describe_convergence
 from guildhall.accounting.records import Head
+from guildhall.accounting.steps.absences import list_stopped_members
+from guildhall.accounting.steps.progress import Progress, describe_convergence
 from guildhall.errors import IntegrityError
-from guildhall.formats.wire import step_messages as messages
 from guildhall.orchestrator.assignment import Shards
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.noise_plans import choose_session_key
@@ -29,6 +28,7 @@ from guildhall.orchestrator.standby import encode_visits
 from guildhall.orchestrator.step import PendingStep, Pin, PlannerState
 from guildhall.scheduling.deadlines import StepCloser
 from guildhall.schemas import WarmUp
+from guildhall.wire import step_messages as messages
 
 # The weights of a commit group exceed this count only if it consists of one step.
 MAX_GROUP_PARAMETERS = 4 << 20

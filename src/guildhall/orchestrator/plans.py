@@ -8,12 +8,11 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec.structs import replace
 
-from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.schedule import MAX_STEP_QUOTA, Integers
-from guildhall.accounting.validation_draw import create_draw
+from guildhall.accounting.pay.discounts import compute_discounts, compute_norm_discounts
+from guildhall.accounting.steps.schedule import MAX_STEP_QUOTA, Integers
+from guildhall.accounting.steps.validation_draw import create_draw
 from guildhall.codecs.visits import prefers_local_visits
-from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
 from guildhall.learning.update import get_learning_rate
 from guildhall.orchestrator.assignment import Shards
 from guildhall.orchestrator.membership import Membership
@@ -23,6 +22,7 @@ from guildhall.orchestrator.step import Plan, PlannerState
 from guildhall.orchestrator.visit_limits import compute_size_limits
 from guildhall.scheduling.deadlines import compute_grace_fraction
 from guildhall.scheduling.planning import plan_step
+from guildhall.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
 
 # A local visit saves a round trip but moves more bytes. With a large trunk or in float32, it is used from
 # this round trip on, if that is also this fraction of a step.

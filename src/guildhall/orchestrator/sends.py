@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from guildhall.formats.wire.step_messages import OrchestratorMessage
+from guildhall.wire.step_messages import OrchestratorMessage
 
 
 @dataclass(frozen=True)

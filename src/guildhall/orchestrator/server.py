@@ -6,7 +6,7 @@ import logging
 import random
 
 from guildhall.accounting.records import Head
-from guildhall.accounting.stoppages import count_stopped_members, list_stopped_tasks
+from guildhall.accounting.steps.stoppages import count_stopped_members, list_stopped_tasks
 from guildhall.config import OrchestratorConfig
 from guildhall.errors import ExpiredError, FencedError, GuildhallError, UnavailableError
 from guildhall.ledger.control.metadata import MetadataStore

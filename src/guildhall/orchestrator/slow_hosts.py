@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from statistics import median
 
-from guildhall.formats.wire.step_messages import HostLayout
+from guildhall.wire.step_messages import HostLayout
 
 WINDOW_STEP_COUNT = 16
 # A host is slow if its visits take this many times as long as those of its region's median host.

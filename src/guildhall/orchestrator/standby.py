@@ -7,8 +7,8 @@ from typing import Any
 
 import numpy as np
 
-from guildhall.formats.wire.step_messages import MeasuredVisits
 from guildhall.scheduling.durations import DurationEstimate, Visits
+from guildhall.wire.step_messages import MeasuredVisits
 
 # The arrays of Visits. Their types in the message are narrower than those in memory.
 _VISIT_DTYPE = np.dtype(

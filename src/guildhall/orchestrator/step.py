@@ -6,17 +6,21 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.events import Event
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, Reason, Status
-from guildhall.accounting.events import Event
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepRecord
-from guildhall.accounting.schedule import advance_backlogs, list_backlogs
-from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
-from guildhall.accounting.validation_draw import HALF_DIFFERENCE_DTYPE
+from guildhall.accounting.steps.schedule import advance_backlogs, list_backlogs
+from guildhall.accounting.steps.skill_totals import SkillTotals, advance_skill_totals
+from guildhall.accounting.steps.validation_draw import HALF_DIFFERENCE_DTYPE
 from guildhall.errors import IntegrityError
 from guildhall.formats.entries import ENTRY_DTYPE, create_entries, encode_entries, get_periods
 from guildhall.formats.weights import Checkpoint, encode_checkpoint
-from guildhall.formats.wire.step_messages import (
+from guildhall.learning.inspection import SampleInspector
+from guildhall.learning.update import advance_planner_state
+from guildhall.orchestrator.assignment import Shards
+from guildhall.scheduling.durations import Floats, Integers, Visits
+from guildhall.wire.step_messages import (
     HostResult,
     ShardProgress,
     ShardScores,
@@ -24,10 +28,6 @@ from guildhall.formats.wire.step_messages import (
     StartStep,
     StepDraft,
 )
-from guildhall.learning.inspection import SampleInspector
-from guildhall.learning.update import advance_planner_state
-from guildhall.orchestrator.assignment import Shards
-from guildhall.scheduling.durations import Floats, Integers, Visits
 
 
 @dataclass(frozen=True)

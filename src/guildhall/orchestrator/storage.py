@@ -9,8 +9,8 @@ from typing import TypeVar
 import numpy as np
 
 from guildhall.accounting.entries import decode_entries
-from guildhall.accounting.progress import advance_progress
 from guildhall.accounting.records import Head, chain_records, create_head, decode_record
+from guildhall.accounting.steps.progress import advance_progress
 from guildhall.config import Topology
 from guildhall.errors import ConflictError, IntegrityError, UnavailableError
 from guildhall.ledger.replication.replica_client import ReplicaClient

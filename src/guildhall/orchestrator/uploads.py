@@ -7,11 +7,11 @@ from collections.abc import Sequence
 
 from guildhall.accounting.records import Head
 from guildhall.errors import IntegrityError
-from guildhall.formats.wire.step_messages import StepDraft, StoreResult, StoreSteps
 from guildhall.orchestrator.connections import WorkerConnections
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.sends import Send
 from guildhall.transport.rpc import create_named_error
+from guildhall.wire.step_messages import StepDraft, StoreResult, StoreSteps
 
 # Consecutive failed uploads of one host, although the replicas accept steps, after which it is cut off.
 MAX_UNEXPLAINED_FAILURE_COUNT = 3

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from guildhall.accounting.noise_floor import FLOOR_VISIT_COUNT, get_min_sample_count
-from guildhall.accounting.schedule import MAX_STEP_QUOTA
+from guildhall.accounting.steps.noise_floor import FLOOR_VISIT_COUNT, get_min_sample_count
+from guildhall.accounting.steps.schedule import MAX_STEP_QUOTA
 from guildhall.orchestrator.membership import Membership
 from guildhall.protection.shares import MIN_ROWS_PER_SAMPLE
 from guildhall.scheduling.planning import SizeLimits

@@ -4,9 +4,9 @@ import math
 from collections.abc import Collection, Iterable, Mapping, Set
 from dataclasses import dataclass
 
-from guildhall.accounting.control import Member
-from guildhall.formats.wire.step_messages import WorkerStatus
+from guildhall.accounting.control.state import Member
 from guildhall.schemas import WarmUp
+from guildhall.wire.step_messages import WorkerStatus
 
 # A host is overloaded while its agents start, so warm-up lasts until no further agent has connected for this
 # long. That exceeds an agent's longest delay between connection attempts.

@@ -5,7 +5,6 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.learning.inspector_cache import InspectorCache
 from guildhall.orchestrator.assignment import LoadModel
 from guildhall.orchestrator.slow_hosts import SlowHostDetector
@@ -13,6 +12,7 @@ from guildhall.orchestrator.undefined_loss import LossBisection
 from guildhall.orchestrator.warm_up import WARM_UP_SECONDS, WarmUpTracker
 from guildhall.scheduling.durations import DurationEstimate
 from guildhall.scheduling.members import MemberTable
+from guildhall.wire.step_messages import WorkerStatus
 
 # After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
 BACKOFF_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)

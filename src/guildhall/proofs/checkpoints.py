@@ -10,7 +10,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
-from guildhall.accounting.months import Month
+from guildhall.accounting.control.months import Month
 from guildhall.accounting.profiles import Rules
 from guildhall.accounting.records import Head
 from guildhall.errors import IntegrityError

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from guildhall.accounting.treasury_facts import TreasuryFacts, describe_lost_facts
+from guildhall.accounting.steps.treasury_facts import TreasuryFacts, describe_lost_facts
 from guildhall.proofs.checkpoints import CheckpointBody, Proof
 
 

@@ -3,10 +3,10 @@
 import hashlib
 from collections.abc import Iterable, Mapping, Sequence
 
-from guildhall.accounting.balances import Balances
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.pay.settlement import Settlement
 from guildhall.accounting.profiles import Profile
-from guildhall.accounting.settlement import Settlement
+from guildhall.accounting.steps.balances import Balances
 from guildhall.proofs.checkpoints import Leaf, ProfileOpening, Proof, SignedCheckpoint
 from guildhall.proofs.entry_digests import EntryDigests
 from guildhall.proofs.merkle import MerkleTree

@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from msgspec import Struct
 
-from guildhall.accounting import member_keys
+from guildhall.accounting.control import member_keys
 
 # A digest, salt or public key of 32 bytes.
 Hex32 = member_keys.PublicKey

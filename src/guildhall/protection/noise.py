@@ -8,11 +8,11 @@ import hashlib
 import hmac
 from collections.abc import Mapping
 
-from guildhall.accounting.noise_floor import compute_deviation, compute_weight
+from guildhall.accounting.steps.noise_floor import compute_deviation, compute_weight
 from guildhall.codecs.noise import Noise
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.key_streams import expand_key_stream
+from guildhall.wire.step_messages import StepKey
 
 # The member_index with which supplementary noise is expanded.
 SUPPLEMENT_INDEX = -1

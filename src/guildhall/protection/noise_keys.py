@@ -11,8 +11,8 @@ from pathlib import Path
 from guildhall.config import AgentConfig, SyntheticSource
 from guildhall.errors import InvalidInputError
 from guildhall.formats.entries import NOISE_NONCE_BYTES
-from guildhall.formats.wire.agent_messages import NoiseSeed
 from guildhall.system.durable_files import create_directory, write_file_atomically
+from guildhall.wire.agent_messages import NoiseSeed
 
 KEY_BYTES = 32
 # The last bytes of a nonce identify the key, so that a lost key is not mistaken for a wrong fingerprint.

@@ -7,15 +7,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.entries import FINGERPRINT_SIZE
-from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.steps.fingerprints import Fingerprinter
 from guildhall.backends.vector_kernels import Array, Block, Input, Output, Scalar, VectorKernel, define_kernel
 from guildhall.backends.vector_lanes import Lanes
 from guildhall.codecs.shares import ROUNDING_VARIANCE, Share
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.custodian_messages import RANDOM_PRODUCT_COUNT, Basis
 from guildhall.protection.key_streams import expand_key_stream
 from guildhall.transport.tensors import view_tensor
+from guildhall.wire.custodian_messages import RANDOM_PRODUCT_COUNT, Basis
 
 Floats = NDArray[np.float64]
 # A sum of shares in step units. It may wrap around, because the sum of both parties' totals does not.

@@ -16,9 +16,9 @@ from cryptography.hazmat.primitives.asymmetric import ec, x25519
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from guildhall.errors import InvalidInputError, PermissionDeniedError
-from guildhall.formats.wire.custodian_messages import ShareContext
-from guildhall.formats.wire.step_messages import SessionKey, StepKey
 from guildhall.protection.key_streams import SEED_BYTES, create_seed
+from guildhall.wire.custodian_messages import ShareContext
+from guildhall.wire.step_messages import SessionKey, StepKey
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 _SIGNATURE_ALGORITHM = ec.ECDSA(hashes.SHA256())

@@ -1,9 +1,13 @@
 """What a node and a worker must both know about a protected visit. See codecs.shares for its arithmetic."""
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.accounting.noise_floor import compute_deviation, compute_noise_terms, get_min_sample_count
+from guildhall.accounting.steps.noise_floor import (
+    compute_deviation,
+    compute_noise_terms,
+    get_min_sample_count,
+)
 from guildhall.codecs.shares import choose_share_format
-from guildhall.formats.wire.custodian_messages import ShareContext
+from guildhall.wire.custodian_messages import ShareContext
 
 # A node needs this many rows for each sample of a visit. See describe_row_shortage.
 MIN_ROWS_PER_SAMPLE = 2

@@ -4,12 +4,10 @@ from collections.abc import Callable
 
 from guildhall.accounting.entries import Status
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.accounting.noise_floor import count_floor_samples
+from guildhall.accounting.steps.noise_floor import count_floor_samples
 from guildhall.codecs.shares import compute_step_unit, subtract_mask
 from guildhall.formats.entries import DISCOUNT_SCALE, Codec
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.agent_messages import ShareReply, ShareRequest, VetoReply
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.update import UpdateBuilder
 from guildhall.learning.verdict import Verdict
 from guildhall.protection.key_streams import create_seed, expand_mask_bits
@@ -18,6 +16,8 @@ from guildhall.protection.projections import compute_rounding_level
 from guildhall.protection.sealing import SeedSealer, ShareSeeds
 from guildhall.protection.shares import create_share_context
 from guildhall.protection.updates import UpdateNoise, create_update
+from guildhall.wire.agent_messages import ShareReply, ShareRequest, VetoReply
+from guildhall.wire.step_messages import StepKey
 
 
 class ShareSplitter:

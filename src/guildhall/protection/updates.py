@@ -9,9 +9,9 @@ from guildhall.codecs.noise import Noise
 from guildhall.codecs.shares import Share, choose_share_format, round_with_noise
 from guildhall.formats.entries import DISCOUNT_SCALE, Codec
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.update import UpdateBuilder, UpdateNorms
 from guildhall.protection.noise import compute_noise_deviation, draw_noise
+from guildhall.wire.step_messages import StepKey
 
 
 class UpdateNoise(NamedTuple):

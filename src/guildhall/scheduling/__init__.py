@@ -8,5 +8,5 @@ A step waits for its members, so it lasts as long as its slowest visit. Three ca
 | A node that has stopped | The step closes without it, and later visits catch up | deadlines |
 | Nodes that are always slow for their size | Fewer visits of the usual size | durations |
 
-planning.plan_step combines them. accounting.schedule has the rules that the audit replays from the entries.
+planning.plan_step combines them. accounting.steps.schedule has the rules that the audit replays.
 """

@@ -18,7 +18,7 @@ from collections import deque
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from guildhall.formats.wire.step_messages import StartStep
+from guildhall.wire.step_messages import StartStep
 
 # A step closes after the grace period without at most one of this many visits, including those of
 # COUNTED_STEP_COUNT earlier steps.

@@ -5,11 +5,11 @@ Most steps of a large cooperative pin a new control state, so only the changed m
 
 import numpy as np
 
-from guildhall.accounting.control import ControlState, Member, list_changed_members
+from guildhall.accounting.control.quotas import allocate_batch
+from guildhall.accounting.control.state import ControlState, Member, list_changed_members
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.profiles import get_skill_names
-from guildhall.accounting.quotas import allocate_batch
-from guildhall.accounting.schedule import (
+from guildhall.accounting.steps.schedule import (
     compute_profile_interval,
     count_probe_samples,
     find_reason_without_visit,

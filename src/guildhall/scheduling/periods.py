@@ -1,7 +1,7 @@
 """Chooses the members' periods, so that waiting costs the others a bounded share of their time.
 
 Periods are powers of two, and a member is due in the multiples of its period, so distant members share their
-waits. accounting.schedule says what follows from a period. Arrays have one element per enrolled member.
+waits. accounting.steps.schedule says what follows from a period. Arrays have one element per enrolled member.
 
 Let w[j] be the longest wait of a member whose period is at most 2**j. One step in 2**(j + 1) waits for w[j],
 and the members beyond it add 2**j times their quota to the fullest step. So for a given price of a sample in

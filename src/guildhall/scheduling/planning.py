@@ -4,10 +4,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.schedule import (
+from guildhall.accounting.steps.schedule import (
     compute_max_catch_up,
     compute_max_periods,
     compute_step_quotas,

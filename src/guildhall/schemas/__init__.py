@@ -6,8 +6,9 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import UNSET, Meta, Struct, UnsetType
 
-from guildhall.accounting.currencies import Currency
-from guildhall.accounting.events import SampleLimit, TokenRole
+from guildhall.accounting.control.events import SampleLimit, TokenRole
+from guildhall.accounting.control.member_keys import ProfileTerms, PublicKey, SignedProfile
+from guildhall.accounting.control.tokens import DEFAULT_VALIDITY_DAYS, MAX_VALIDITY_DAYS
 from guildhall.accounting.manifest import (
     Identifier,
     Manifest,
@@ -16,11 +17,10 @@ from guildhall.accounting.manifest import (
     Sha256,
     TrainingPolicy,
 )
-from guildhall.accounting.member_keys import ProfileTerms, PublicKey, SignedProfile
+from guildhall.accounting.pay.currencies import Currency
+from guildhall.accounting.pay.settlement import Payment
 from guildhall.accounting.profiles import Rules
-from guildhall.accounting.settlement import Payment
-from guildhall.accounting.skill_totals import MemberTotals
-from guildhall.accounting.tokens import DEFAULT_VALIDITY_DAYS, MAX_VALIDITY_DAYS
+from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.config import Endpoint
 from guildhall.data.examples import Example
 from guildhall.errors import InvalidInputError

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from guildhall.accounting.pay_rules import PayRules, SettlementRule
+from guildhall.accounting.control.pay_rules import PayRules, SettlementRule
 
 _FINDING_TEMPLATES = {
     "unverified_size": "size not verified",

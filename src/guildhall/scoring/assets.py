@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from async_lru import alru_cache
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.profiles import get_skill_names
 from guildhall.data.batch import Batch, decode_batch
 from guildhall.dataplane.arena import Arena, Shared

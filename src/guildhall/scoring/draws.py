@@ -4,7 +4,7 @@ import asyncio
 from collections import deque
 from typing import NamedTuple
 
-from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
+from guildhall.accounting.steps.validation_draw import DrawnRows, ValidationDraw
 from guildhall.data.batch import Batch, Indexes
 from guildhall.dataplane.arena import Shared
 from guildhall.learning.importance import LEVEL_LAG, create_levels, update_levels

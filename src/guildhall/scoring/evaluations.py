@@ -8,10 +8,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.held_out_loss import HeldOutLoss, summarize_losses
-from guildhall.accounting.standings import LabelControls
-from guildhall.accounting.validation_draw import ValidationDraw, get_held_out_samples, is_held_out_loss_due
+from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.steps.held_out_loss import HeldOutLoss, summarize_losses
+from guildhall.accounting.steps.standings import LabelControls
+from guildhall.accounting.steps.validation_draw import (
+    ValidationDraw,
+    get_held_out_samples,
+    is_held_out_loss_due,
+)
 from guildhall.data.batch import Batch
 from guildhall.data.hashing import derive_seed
 from guildhall.dataplane.arena import Shared

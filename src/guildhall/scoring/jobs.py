@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 from guildhall.accounting.profiles import Rule
 from guildhall.accounting.records import ScoringSubset
-from guildhall.accounting.skill_totals import MemberTotals
-from guildhall.accounting.standings import LabelControls
-from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
+from guildhall.accounting.steps.skill_totals import MemberTotals
+from guildhall.accounting.steps.standings import LabelControls
+from guildhall.accounting.steps.validation_draw import DrawnRows, ValidationDraw
 from guildhall.data.batch import Batch
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState

@@ -15,9 +15,9 @@ from typing import Any, NamedTuple
 
 from guildhall.backends.selection import get_backend
 from guildhall.dataplane.descriptors import get_sharing_domain
-from guildhall.formats.wire.peer_messages import Handle, SharedDescriptor
-from guildhall.formats.wire.protocols import PEER_PROTOCOL
 from guildhall.models.flat import FlatModel
+from guildhall.wire.peer_messages import Handle, SharedDescriptor
+from guildhall.wire.protocols import PEER_PROTOCOL
 
 # The fields of the Handle of a Job. Records have one size, so that a read never returns part of one.
 JOB_RECORD = struct.Struct("=IIQQQI")

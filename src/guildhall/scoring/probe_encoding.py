@@ -8,12 +8,12 @@ from guildhall.codecs.probe_gradients import choose_level_size, compute_product_
 from guildhall.data.batch import Batch, encode_batch
 from guildhall.dataplane.arena import ExpiredHandleError, Shared
 from guildhall.errors import GuildhallError, UnavailableError
-from guildhall.formats.wire.agent_messages import EvaluatedProbe
 from guildhall.learning.skill_baseline import ProbeResult
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.jobs import SharedProbe
 from guildhall.scoring.pipes import Priority
 from guildhall.scoring.service import ScoringService
+from guildhall.wire.agent_messages import EvaluatedProbe
 
 # A node evaluates a probe's gradient itself if the error of the received one could change its verdict. With 8
 # bits, that is about one rule in a hundred, and the step waits for it. So the gradient has 16 bits if the

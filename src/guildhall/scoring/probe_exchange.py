@@ -11,12 +11,12 @@ import numpy as np
 
 from guildhall.backends.selection import get_backend
 from guildhall.dataplane.peers import PeerNetwork
-from guildhall.formats.wire.peer_messages import ProbeEvaluation, Topic
-from guildhall.formats.wire.step_messages import HostLayout
 from guildhall.learning.quantization import QuantizedVector, quantize_vector
 from guildhall.learning.skill_baseline import ROUNDING_ERROR, ProbeResult
 from guildhall.scoring.service import ScoringService
 from guildhall.system.slices import split_range
+from guildhall.wire.peer_messages import ProbeEvaluation, Topic
+from guildhall.wire.step_messages import HostLayout
 
 # An owner sends one gradient to every other host of its group, which bounds the size of a group.
 MAX_GROUP_SIZE = 8

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.state import ControlState
 from guildhall.data.batch import Batch
 from guildhall.dataplane.arena import ExpiredHandleError, Shared
 from guildhall.dataplane.models import ModelState

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from guildhall.accounting.entries import Status
 from guildhall.accounting.profiles import MaxTotalSkillGain, Rule, SkillRule
-from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
 from guildhall.formats.weights import Vector

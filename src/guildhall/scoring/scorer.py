@@ -13,13 +13,13 @@ from guildhall.backends.periodic_check import defer_checks
 from guildhall.dataplane.arena import Arena, ExpiredHandleError, Shared
 from guildhall.dataplane.descriptors import open_descriptor
 from guildhall.errors import GuildhallError, InvalidInputError, UndefinedLossError
-from guildhall.formats.wire.peer_messages import SharedDescriptor
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.pipes import JOB_RECORD, REPLY_HEADER, Job, Reply, decode_job_record
 from guildhall.scoring.speeds import SpeedMonitor, open_speed_table
 from guildhall.system.child_processes import detach_from_parent
 from guildhall.system.limits import is_limit_error
 from guildhall.system.runtime import exit_with_parent
+from guildhall.wire.peer_messages import SharedDescriptor
 
 BACKGROUND_NICENESS = 19
 # The select module lacks this flag if Python was built against an old glibc.

@@ -10,7 +10,9 @@ import msgspec
 
 from guildhall.config import Endpoint, TlsConfig
 from guildhall.errors import PermissionDeniedError
-from guildhall.formats.wire.agent_messages import (
+from guildhall.transport.connection import Channel, Connection, open_connection
+from guildhall.transport.tls import create_tls_context
+from guildhall.wire.agent_messages import (
     AGENT_IDLE_TIMEOUT_SECONDS,
     MESSAGE_RELEASE,
     MESSAGE_VERSION,
@@ -22,10 +24,8 @@ from guildhall.formats.wire.agent_messages import (
     Route,
     VisitRequest,
 )
-from guildhall.formats.wire.model_messages import ModelUpdate
-from guildhall.formats.wire.protocols import AGENT_PROTOCOL
-from guildhall.transport.connection import Channel, Connection, open_connection
-from guildhall.transport.tls import create_tls_context
+from guildhall.wire.model_messages import ModelUpdate
+from guildhall.wire.protocols import AGENT_PROTOCOL
 
 CONNECT_TIMEOUT_SECONDS = 10.0
 

@@ -12,7 +12,6 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from guildhall.config import TlsConfig
 from guildhall.errors import ConflictError, IntegrityError, PermissionDeniedError
-from guildhall.formats.wire.agent_messages import SignedRenewal
 from guildhall.transport.certificates import (
     Authority,
     create_key_and_request,
@@ -21,6 +20,7 @@ from guildhall.transport.certificates import (
     read_certificates,
 )
 from guildhall.transport.node_credentials import NodeIdentity, get_node_identity
+from guildhall.wire.agent_messages import SignedRenewal
 
 # A node renews this long before its expiry, so it can be offline for as long without expiring.
 RENEWAL_MARGIN = timedelta(days=240)

@@ -12,7 +12,6 @@ import msgspec
 
 from guildhall.config import Endpoint
 from guildhall.errors import GuildhallError, UnavailableError
-from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.transport.connection import (
     Channel,
     Connection,
@@ -22,6 +21,7 @@ from guildhall.transport.connection import (
     serve_connections,
 )
 from guildhall.transport.tls import PeerIdentity
+from guildhall.wire.protocols import WireProtocol
 
 T = TypeVar("T")
 

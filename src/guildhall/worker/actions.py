@@ -3,7 +3,7 @@
 from collections.abc import Hashable
 from dataclasses import dataclass
 
-from guildhall.formats.wire.step_messages import Message
+from guildhall.wire.step_messages import Message
 
 # The driver's handle for one connection.
 Link = Hashable

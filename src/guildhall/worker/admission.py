@@ -5,13 +5,13 @@ from collections.abc import Container, Iterable, Iterator
 
 from msgspec.structs import replace
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.manifest import Manifest, ReferenceOutput
 from guildhall.config import Endpoint
 from guildhall.errors import IntegrityError
-from guildhall.formats.wire.agent_messages import MESSAGE_RELEASE, MESSAGE_VERSION, Hello, Route
-from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.models.code_identity import find_code_mismatch
+from guildhall.wire.agent_messages import MESSAGE_RELEASE, MESSAGE_VERSION, Hello, Route
+from guildhall.wire.step_messages import SessionKey
 from guildhall.worker.actions import Reject, Send
 from guildhall.worker.duplicates import DuplicateArbiter
 from guildhall.worker.sessions import AgentSession, SessionRegistry

@@ -6,12 +6,12 @@ from typing import Any, ClassVar
 
 from msgspec import Struct
 
-from guildhall.accounting.control import Member, Node
-from guildhall.accounting.enforced_profiles import ClaimedProfile
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile
+from guildhall.accounting.control.state import Member, Node
 from guildhall.accounting.manifest import VisitCodec
 from guildhall.config import Disclosure
 from guildhall.formats.entries import Codec
-from guildhall.formats.wire.agent_messages import (
+from guildhall.wire.agent_messages import (
     ConsentingReply,
     ForwardReply,
     Hello,

@@ -13,11 +13,11 @@ from prometheus_client import Counter, Gauge
 
 from guildhall.config import WorkerConfig
 from guildhall.errors import GuildhallError, RateLimitError, UnavailableError
-from guildhall.formats.wire.agent_messages import CertificateRenewed, Rejection, RenewCertificate
 from guildhall.schemas import NODE_RENEWAL_PATH, NodeCertificate
 from guildhall.transport.connection import Connection
 from guildhall.transport.http import FailoverSession
 from guildhall.transport.tls import PeerIdentity, create_tls_context
+from guildhall.wire.agent_messages import CertificateRenewed, Rejection, RenewCertificate
 
 # Closing discards unsent output, so a connection stays open this long after its last message.
 LINGER_SECONDS = 1.0

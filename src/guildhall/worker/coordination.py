@@ -17,7 +17,6 @@ from guildhall.dataplane.collective import Collective, CountedSum
 from guildhall.dataplane.host import HostGroup
 from guildhall.dataplane.models import ModelState, ModelStep
 from guildhall.formats.weights import Vector, encode_weights
-from guildhall.formats.wire.step_messages import HostResult
 from guildhall.learning.label_products import StepRates, compute_label_direction
 from guildhall.learning.update import (
     MomentTransition,
@@ -32,6 +31,7 @@ from guildhall.scoring.probe_encoding import pack_probe
 from guildhall.scoring.probe_exchange import ProbeExchange
 from guildhall.scoring.probes import HostProbes
 from guildhall.scoring.service import ScoringService
+from guildhall.wire.step_messages import HostResult
 from guildhall.worker.plan import StepPlan
 
 # The names of the values within a host.

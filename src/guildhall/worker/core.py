@@ -4,10 +4,10 @@ from collections.abc import Callable, Set
 
 from msgspec.structs import replace
 
-from guildhall.accounting.control import ControlState, apply_events
-from guildhall.accounting.events import Event, ProfileEdited
+from guildhall.accounting.control.events import Event, ProfileEdited
+from guildhall.accounting.control.state import ControlState, apply_events
 from guildhall.errors import GuildhallError
-from guildhall.formats.wire.step_messages import SessionKey, StartEpoch, WorkerStatus, hash_control
+from guildhall.wire.step_messages import SessionKey, StartEpoch, WorkerStatus, hash_control
 from guildhall.worker.actions import Link, Reject, Send
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.sessions import SessionRegistry

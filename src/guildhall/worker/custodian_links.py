@@ -9,13 +9,13 @@ from msgspec.structs import replace
 
 from guildhall.config import WorkerConfig
 from guildhall.errors import GuildhallError, UnavailableError
-from guildhall.formats.wire.custodian_messages import CUSTODIAN_IDLE_TIMEOUT_SECONDS, GetSessionKey
-from guildhall.formats.wire.protocols import CUSTODIAN_PROTOCOL
-from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.protection.key_streams import create_seed
 from guildhall.transport.rpc import CONNECT_TIMEOUT_FACTOR, RpcClient
 from guildhall.transport.slow_peers import SlowPeerDetector, probe_peers
 from guildhall.transport.tls import create_tls_context
+from guildhall.wire.custodian_messages import CUSTODIAN_IDLE_TIMEOUT_SECONDS, GetSessionKey
+from guildhall.wire.protocols import CUSTODIAN_PROTOCOL
+from guildhall.wire.step_messages import SessionKey
 
 T = TypeVar("T")
 

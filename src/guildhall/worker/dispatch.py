@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
-from guildhall.accounting.control import Member
+from guildhall.accounting.control.state import Member
 
 # A member yields to a slower one that lacks a probe, for this fraction of their round trips' difference.
 SLACK_FRACTION = 1 / 3

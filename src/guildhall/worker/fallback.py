@@ -4,8 +4,8 @@ import statistics
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
-from guildhall.accounting.control import ControlState, Member, Node
-from guildhall.accounting.quotas import MAX_RELATIVE_SAMPLING_RATE, count_distinct_samples
+from guildhall.accounting.control.quotas import MAX_RELATIVE_SAMPLING_RATE, count_distinct_samples
+from guildhall.accounting.control.state import ControlState, Member, Node
 from guildhall.learning.planner import get_row_set_digest, list_nodes_with_data
 from guildhall.scheduling.members import MemberTable
 

@@ -7,10 +7,10 @@ from msgspec.structs import replace
 from guildhall.codecs.model_deltas import ModelCopy, compute_digest, encode_delta
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
-from guildhall.formats.wire.model_messages import MAX_KEPT_COUNT, ModelDigest, ModelSnapshot
-from guildhall.formats.wire.protocols import AGENT_PROTOCOL
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.transport.connection import encode_frame
+from guildhall.wire.model_messages import MAX_KEPT_COUNT, ModelDigest, ModelSnapshot
+from guildhall.wire.protocols import AGENT_PROTOCOL
+from guildhall.wire.step_messages import StepKey
 from guildhall.worker.sessions import AgentSession
 
 # Above the number of deltas that are together smaller than a snapshot, which is about 5.

@@ -12,20 +12,20 @@ from typing import cast
 import numpy as np
 
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.fingerprints import Fingerprinter
-from guildhall.accounting.noise_floor import (
+from guildhall.accounting.records import SupplementaryNoise
+from guildhall.accounting.steps.fingerprints import Fingerprinter
+from guildhall.accounting.steps.noise_floor import (
     compute_deviation,
     compute_supplement_weights,
     count_admitted_members,
 )
-from guildhall.accounting.records import SupplementaryNoise
 from guildhall.dataplane.host import HostGroup
 from guildhall.dataplane.peers import PeerNetwork
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.peer_messages import NoiseReport, NoisyUpdate, ReleaseOutcome, ShareSum, Topic
-from guildhall.formats.wire.step_messages import HostLayout, StartStep
 from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
 from guildhall.protection.projections import ShareTotal
+from guildhall.wire.peer_messages import NoiseReport, NoisyUpdate, ReleaseOutcome, ShareSum, Topic
+from guildhall.wire.step_messages import HostLayout, StartStep
 from guildhall.worker.release import SumRelease
 from guildhall.worker.shares import ShareCollector
 

@@ -3,13 +3,13 @@
 import functools
 from dataclasses import dataclass
 
-from guildhall.accounting.control import ControlState, Member
+from guildhall.accounting.control.state import ControlState, Member
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll
-from guildhall.accounting.schedule import find_reason_without_visit
-from guildhall.formats.wire.step_messages import StartStep
+from guildhall.accounting.steps.schedule import find_reason_without_visit
 from guildhall.learning.planner import derive_permutation_seed
 from guildhall.learning.verdict import Verdict
+from guildhall.wire.step_messages import StartStep
 
 
 @dataclass(frozen=True, eq=False)
@@ -38,7 +38,7 @@ class StepPlan:
         return not find_reason_without_visit(self.control, member, self.step + 1, period, has_slow_nodes)
 
     def find_verdict_without_visit(self, member: Member) -> Verdict | None:
-        """Return the member's verdict if the step does not visit it; see accounting.schedule."""
+        """Return the member's verdict if the step does not visit it; see accounting.steps.schedule."""
         if not (reason := self.message.reasons[member.index]):
             return None
         if reason == Reason.DENY_ALL:

@@ -7,20 +7,20 @@ from typing import cast
 import numpy as np
 
 from guildhall.accounting.entries import FINGERPRINT_SIZE, Reason
-from guildhall.accounting.noise_floor import (
+from guildhall.accounting.records import SupplementaryNoise
+from guildhall.accounting.steps.noise_floor import (
     compute_deviation,
     compute_supplement_weights,
     is_noise_fingerprint,
 )
-from guildhall.accounting.records import SupplementaryNoise
 from guildhall.codecs.shares import compute_step_unit
 from guildhall.errors import GuildhallError
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.custodian_messages import CUSTODIAN_IDLE_TIMEOUT_SECONDS, ReleasedSum, ReleaseSum
-from guildhall.formats.wire.peer_messages import NoisyUpdate
-from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.learning.curvature import CURVATURE_DIRECTION_COUNT
 from guildhall.protection.projections import Floats, ShareTotal, compute_exact_fingerprint
+from guildhall.wire.custodian_messages import CUSTODIAN_IDLE_TIMEOUT_SECONDS, ReleasedSum, ReleaseSum
+from guildhall.wire.peer_messages import NoisyUpdate
+from guildhall.wire.step_messages import SessionKey
 from guildhall.worker.custodian_links import CustodianLinks
 from guildhall.worker.plan import StepPlan
 

@@ -10,7 +10,7 @@ from typing import cast
 
 import msgspec
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.manifest import Manifest
 from guildhall.accounting.profiles import MAX_RULE_COUNT
 from guildhall.config import WorkerConfig
@@ -18,8 +18,6 @@ from guildhall.config.cluster import ClusterConfiguration
 from guildhall.dataplane.models import ModelStore
 from guildhall.dataplane.peers import PeerNetwork
 from guildhall.dataplane.upload import store_steps
-from guildhall.formats.wire import agent_messages, step_messages
-from guildhall.formats.wire.protocols import AGENT_PROTOCOL, ORCHESTRATOR_PROTOCOL
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.scoring.assets import preload_assets
@@ -27,6 +25,8 @@ from guildhall.scoring.service import ScoringService
 from guildhall.system.computation_runner import ComputationRunner
 from guildhall.transport.connection import Channel, Connection, ProtocolError, serve_connections
 from guildhall.transport.tls import create_tls_context
+from guildhall.wire import agent_messages, step_messages
+from guildhall.wire.protocols import AGENT_PROTOCOL, ORCHESTRATOR_PROTOCOL
 from guildhall.worker.actions import Reject, Send
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.certificates import LINGER_SECONDS, CertificateGuard

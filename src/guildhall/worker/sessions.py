@@ -4,16 +4,16 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from guildhall.accounting.control import ControlState, Member, Node
-from guildhall.accounting.events import NodeDataChanged
+from guildhall.accounting.control.events import NodeDataChanged
+from guildhall.accounting.control.state import ControlState, Member, Node
 from guildhall.config import Disclosure
-from guildhall.formats.wire.agent_messages import Hello, Ping, VisitIdentity
-from guildhall.formats.wire.model_messages import ModelDigest
-from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.ledger.control.lost_certificates import is_lost_certificate
 from guildhall.scheduling.deadlines import PongDelays
 from guildhall.scheduling.durations import MAX_ROUND_TRIP_SECONDS, NEAR_PING_SECONDS
 from guildhall.transport.tls import PeerIdentity
+from guildhall.wire.agent_messages import Hello, Ping, VisitIdentity
+from guildhall.wire.model_messages import ModelDigest
+from guildhall.wire.step_messages import WorkerStatus
 from guildhall.worker.actions import Link, Reject, Send
 
 PING_INTERVAL_SECONDS = 1.0

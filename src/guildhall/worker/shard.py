@@ -10,13 +10,13 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from guildhall.accounting.control import Member
+from guildhall.accounting.control.state import Member
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.skill_totals import MemberTotals, advance_member_totals
-from guildhall.formats.wire.agent_messages import VisitReply
-from guildhall.formats.wire.step_messages import CloseStep, MemberState, ShardProgress
+from guildhall.accounting.steps.skill_totals import MemberTotals, advance_member_totals
 from guildhall.learning.verdict import Verdict
 from guildhall.scheduling.deadlines import TAIL_DIVISOR, StepProgress, Timers, TimerSettings
+from guildhall.wire.agent_messages import VisitReply
+from guildhall.wire.step_messages import CloseStep, MemberState, ShardProgress
 from guildhall.worker.attempts import Attempt, VisitRequest
 from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.plan import StepPlan

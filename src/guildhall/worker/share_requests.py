@@ -6,14 +6,14 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from guildhall.accounting.control import Member
+from guildhall.accounting.control.state import Member
 from guildhall.accounting.profiles import get_skill_names
-from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.backends.selection import get_backend
-from guildhall.formats.wire.agent_messages import EvaluatedProbe, ShareRequest
-from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.models.flat import FlatModel
 from guildhall.transport.connection import Connection
+from guildhall.wire.agent_messages import EvaluatedProbe, ShareRequest
+from guildhall.wire.step_messages import SessionKey
 from guildhall.worker.attempts import ShareAttempt
 from guildhall.worker.model_frames import ModelFrames
 from guildhall.worker.plan import StepPlan

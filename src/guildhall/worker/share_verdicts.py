@@ -4,10 +4,10 @@ from typing import cast
 
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import VETO_REASONS, Rules, list_total_rules
-from guildhall.accounting.skill_totals import MemberTotals, get_allowed_gain
+from guildhall.accounting.steps.skill_totals import MemberTotals, get_allowed_gain
 from guildhall.errors import InvalidInputError
-from guildhall.formats.wire.agent_messages import ProtectedReply, ShareReply, VetoReply
 from guildhall.learning.verdict import Verdict
+from guildhall.wire.agent_messages import ProtectedReply, ShareReply, VetoReply
 
 
 def read_verdict(reply: ProtectedReply, rules: Rules, skill_totals: MemberTotals) -> Verdict:

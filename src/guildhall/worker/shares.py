@@ -13,18 +13,15 @@ from typing import NamedTuple, cast
 
 import numpy as np
 
-from guildhall.accounting.control import Member
+from guildhall.accounting.control.state import Member
 from guildhall.accounting.entries import FINGERPRINT_SIZE, Reason, Status
-from guildhall.accounting.noise_floor import count_floor_samples
-from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.accounting.steps.noise_floor import count_floor_samples
+from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.codecs.shares import Share, compute_step_unit
 from guildhall.dataplane.arena import Shared
 from guildhall.errors import GuildhallError, InvalidInputError
 from guildhall.formats.entries import DISCOUNT_SCALE
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire import custodian_messages as messages
-from guildhall.formats.wire.agent_messages import ProtectedReply, ShareReply
-from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.learning.contribution import FilterResult
 from guildhall.learning.curvature import score_products
 from guildhall.learning.step_scoring import UpdateScore
@@ -34,6 +31,9 @@ from guildhall.protection.projections import Floats, Projector, RandomRows, comp
 from guildhall.protection.shares import create_share_context
 from guildhall.system.computation_runner import ComputationRunner
 from guildhall.transport.tensors import view_tensor
+from guildhall.wire import custodian_messages as messages
+from guildhall.wire.agent_messages import ProtectedReply, ShareReply
+from guildhall.wire.step_messages import SessionKey
 from guildhall.worker.custodian_links import CustodianLinks
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.share_verdicts import read_verdict

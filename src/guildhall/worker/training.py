@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.state import ControlState
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective
 from guildhall.dataplane.host import HostGroup
@@ -20,8 +20,6 @@ from guildhall.dataplane.models import ModelKey, ModelState, ModelStore
 from guildhall.dataplane.peers import PeerNetwork
 from guildhall.errors import GuildhallError, IntegrityError, UndefinedLossError
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire import step_messages as messages
-from guildhall.formats.wire.agent_messages import EvaluatedProbe
 from guildhall.learning.contribution import get_fingerprinter
 from guildhall.learning.step_scoring import UpdateScore
 from guildhall.scheduling.deadlines import TimerSettings
@@ -31,6 +29,8 @@ from guildhall.scoring.rules import RuleEvaluator
 from guildhall.scoring.scores import score_updates, score_valid_updates
 from guildhall.scoring.service import ScoringService
 from guildhall.system.computation_runner import ComputationRunner
+from guildhall.wire import step_messages as messages
+from guildhall.wire.agent_messages import EvaluatedProbe
 from guildhall.worker.collection import GradientCollector
 from guildhall.worker.coordination import (
     BASELINE,

@@ -10,7 +10,7 @@ import typer
 import uvloop
 from msgspec.structs import replace
 
-from guildhall.ledger.etcd.client import EtcdClient
+from guildhall.ledger.etcd.client.store import EtcdClient
 from tests.support.etcd import EtcdCluster
 
 CLIENT_COUNT = 4

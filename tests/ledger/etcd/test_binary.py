@@ -5,8 +5,8 @@ from concurrent.futures import ProcessPoolExecutor
 import pytest
 
 from guildhall.errors import IntegrityError, InvalidInputError, NotFoundError, UnavailableError
-from guildhall.ledger.etcd.binary import find_etcd_binary
-from guildhall.ledger.etcd.verification import verify_database
+from guildhall.ledger.etcd.supervisor.binary import find_etcd_binary
+from guildhall.ledger.etcd.supervisor.verification import verify_database
 
 
 def write_script(path, commands):

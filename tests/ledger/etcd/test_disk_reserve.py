@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 from guildhall.errors import UnavailableError
-from guildhall.ledger.etcd.disk_reserve import RESERVE_BYTES, DiskReserve
-from guildhall.ledger.etcd.storage import MIN_FREE_BYTES
+from guildhall.ledger.etcd.supervisor.disk_reserve import RESERVE_BYTES, DiskReserve
+from guildhall.ledger.etcd.supervisor.storage import MIN_FREE_BYTES
 from guildhall.ledger.keyspace.transactions import Get, Put
 from tests.support.etcd import COUNTER_KEY, with_etcd_cluster
 from tests.support.waiting import wait_until_async

@@ -4,9 +4,9 @@ from unittest.mock import AsyncMock, patch
 
 from msgspec.structs import replace
 
-from guildhall.ledger.etcd.failover import LeaderFailover
-from guildhall.ledger.etcd.gateway import MemberStatus, ResponseHeader, create_session
-from guildhall.ledger.etcd.probes import MemberProber
+from guildhall.ledger.etcd.client.gateway import MemberStatus, ResponseHeader, create_session
+from guildhall.ledger.etcd.client.probes import MemberProber
+from guildhall.ledger.etcd.supervisor.failover import LeaderFailover
 from guildhall.transport.tls import create_tls_context
 from tests.support.coroutines import run_async
 from tests.support.etcd import EtcdCluster, create_replica_endpoint, with_etcd_cluster

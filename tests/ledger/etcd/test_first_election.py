@@ -2,10 +2,14 @@ import asyncio
 import contextlib
 from unittest.mock import AsyncMock, MagicMock, Mock
 
-from guildhall.ledger.etcd.first_election import start_first_election
-from guildhall.ledger.etcd.generations import create_cluster_id, create_first_members, get_first_term
-from guildhall.ledger.etcd.guard import RunMember
-from guildhall.ledger.etcd.protobuf import Fields
+from guildhall.ledger.etcd.log_files.protobuf import Fields
+from guildhall.ledger.etcd.supervisor.first_election import start_first_election
+from guildhall.ledger.etcd.supervisor.generations import (
+    create_cluster_id,
+    create_first_members,
+    get_first_term,
+)
+from guildhall.ledger.etcd.supervisor.guard import RunMember
 from tests.support.coroutines import run_async
 from tests.support.etcd import EtcdCluster
 

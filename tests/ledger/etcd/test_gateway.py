@@ -7,8 +7,8 @@ import pytest
 from aiohttp import test_utils, web
 
 from guildhall.errors import UnavailableError
-from guildhall.ledger.etcd import gateway as gateway_module
-from guildhall.ledger.etcd.gateway import SPARE_CONNECTIONS_PER_MEMBER, Gateway, create_session
+from guildhall.ledger.etcd.client import gateway as gateway_module
+from guildhall.ledger.etcd.client.gateway import SPARE_CONNECTIONS_PER_MEMBER, Gateway, create_session
 from tests.support.coroutines import run_async
 from tests.support.waiting import wait_until_async
 

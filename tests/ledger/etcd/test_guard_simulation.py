@@ -3,8 +3,8 @@ from collections import Counter
 import pytest
 
 from guildhall.config.cluster import get_majority_size
-from guildhall.ledger.etcd import recovery
-from guildhall.ledger.etcd.membership import AddMember, RemoveMember
+from guildhall.ledger.etcd.supervisor import recovery
+from guildhall.ledger.etcd.supervisor.membership import AddMember, RemoveMember
 from tests.support import etcd_simulation
 from tests.support.etcd_simulation import FAULTS, GuardSimulation, IsolatingSimulation
 

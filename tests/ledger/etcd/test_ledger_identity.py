@@ -4,12 +4,12 @@ import asyncio
 
 import pytest
 
-from guildhall.accounting.epochs import derive_unique_epoch, get_generation, get_restored_epoch
+from guildhall.accounting.control.epochs import derive_unique_epoch, get_generation, get_restored_epoch
 from guildhall.errors import UnavailableError
-from guildhall.ledger.etcd.bootstrap import write_bootstrap
-from guildhall.ledger.etcd.commit_position import COMMIT_POSITION_FILE_NAME
-from guildhall.ledger.etcd.raft_log import read_log
-from guildhall.ledger.etcd.wal_end import WAL_END_FILE_NAME
+from guildhall.ledger.etcd.log_files.raft_log import read_log
+from guildhall.ledger.etcd.log_files.wal_end import WAL_END_FILE_NAME
+from guildhall.ledger.etcd.supervisor.bootstrap import write_bootstrap
+from guildhall.ledger.etcd.supervisor.commit_position import COMMIT_POSITION_FILE_NAME
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get
 from tests.ledger.etcd.test_rollback import wait_for_positions

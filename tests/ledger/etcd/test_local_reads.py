@@ -7,10 +7,10 @@ import pytest
 
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import UnavailableError
-from guildhall.ledger.etcd.client import EtcdClient
-from guildhall.ledger.etcd.gateway import Gateway, get_client_url
-from guildhall.ledger.etcd.local_reads import LocalReadClient
-from guildhall.ledger.etcd.membership import CLAIM_KEY
+from guildhall.ledger.etcd.client.gateway import Gateway, get_client_url
+from guildhall.ledger.etcd.client.local_reads import LocalReadClient
+from guildhall.ledger.etcd.client.store import EtcdClient
+from guildhall.ledger.etcd.supervisor.membership import CLAIM_KEY
 from guildhall.ledger.keyspace.configuration import refresh_configuration
 from guildhall.ledger.keyspace.transactions import Get, Put
 from tests.support.coroutines import run_async

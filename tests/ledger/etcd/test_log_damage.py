@@ -9,15 +9,15 @@ import shutil
 import pytest
 
 from guildhall.errors import IntegrityError
-from guildhall.ledger.etcd import wal
-from guildhall.ledger.etcd.bootstrap import write_bootstrap
-from guildhall.ledger.etcd.generations import get_first_term
-from guildhall.ledger.etcd.process import SNAPSHOT_ENTRY_COUNT
-from guildhall.ledger.etcd.protobuf import encode_fields
-from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, read_log
-from guildhall.ledger.etcd.storage import MemberStorage
-from guildhall.ledger.etcd.wal import SECTOR_BYTES, WAL_PATH, RecordType, write_records
-from guildhall.ledger.etcd.wal_end import WAL_END_FILE_NAME, WalEndRecorder, read_wal_end
+from guildhall.ledger.etcd.log_files import wal
+from guildhall.ledger.etcd.log_files.protobuf import encode_fields
+from guildhall.ledger.etcd.log_files.raft_log import SNAPSHOT_PATH, read_log
+from guildhall.ledger.etcd.log_files.wal import SECTOR_BYTES, WAL_PATH, RecordType, write_records
+from guildhall.ledger.etcd.log_files.wal_end import WAL_END_FILE_NAME, WalEndRecorder, read_wal_end
+from guildhall.ledger.etcd.supervisor.bootstrap import write_bootstrap
+from guildhall.ledger.etcd.supervisor.generations import get_first_term
+from guildhall.ledger.etcd.supervisor.process import SNAPSHOT_ENTRY_COUNT
+from guildhall.ledger.etcd.supervisor.storage import MemberStorage
 from guildhall.ledger.keyspace.transactions import Get, Put
 from tests.support.etcd import with_etcd_cluster
 from tests.support.waiting import wait_until_async

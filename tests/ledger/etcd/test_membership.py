@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.ledger.etcd.membership import (
+from guildhall.ledger.etcd.supervisor.membership import (
     AddMember,
     ClaimRemoval,
     Membership,

@@ -7,10 +7,10 @@ import pytest
 
 from guildhall.config import LedgerConfig, load_config
 from guildhall.errors import ConflictError
-from guildhall.ledger.etcd.binary import check_version, find_etcd_binary
-from guildhall.ledger.etcd.gateway import Gateway
-from guildhall.ledger.etcd.guard import Guard, Register
-from guildhall.ledger.etcd.member import MemberRunner
+from guildhall.ledger.etcd.client.gateway import Gateway
+from guildhall.ledger.etcd.supervisor.binary import check_version, find_etcd_binary
+from guildhall.ledger.etcd.supervisor.guard import Guard, Register
+from guildhall.ledger.etcd.supervisor.member import MemberRunner
 from tests.support.etcd import with_etcd_cluster
 from tests.support.waiting import wait_until_async
 

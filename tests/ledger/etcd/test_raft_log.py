@@ -3,18 +3,18 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from guildhall.errors import IntegrityError
-from guildhall.ledger.etcd import wal
-from guildhall.ledger.etcd.bootstrap import Bootstrap
-from guildhall.ledger.etcd.generations import create_cluster_id, create_first_members
-from guildhall.ledger.etcd.protobuf import Fields, encode_fields
-from guildhall.ledger.etcd.raft_log import (
+from guildhall.ledger.etcd.log_files import wal
+from guildhall.ledger.etcd.log_files.protobuf import Fields, encode_fields
+from guildhall.ledger.etcd.log_files.raft_log import (
     WAL_PATH,
     create_bootstrap_log,
     create_seed_log,
     read_log,
     write_log,
 )
-from guildhall.ledger.etcd.wal import SECTOR_BYTES, RecordType, write_records
+from guildhall.ledger.etcd.log_files.wal import SECTOR_BYTES, RecordType, write_records
+from guildhall.ledger.etcd.supervisor.bootstrap import Bootstrap
+from guildhall.ledger.etcd.supervisor.generations import create_cluster_id, create_first_members
 from tests.support.etcd_simulation import create_topology
 
 

@@ -4,13 +4,18 @@ from msgspec.structs import replace
 from guildhall.config import Endpoint
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import InvalidInputError
-from guildhall.ledger.etcd import transitions
-from guildhall.ledger.etcd.generations import LogPosition, get_first_term, split_cluster_id
-from guildhall.ledger.etcd.guard import Guard, Inspect
-from guildhall.ledger.etcd.membership import Membership
-from guildhall.ledger.etcd.messages import ConfirmRound, GetStatus, Report, RoundId
-from guildhall.ledger.etcd.recovery import RecoveryBlockedError, RecoveryRound, choose_seed
-from guildhall.ledger.etcd.transitions import Blocked, ReplicaState, check_desired_replicas, plan_transition
+from guildhall.ledger.etcd.supervisor import transitions
+from guildhall.ledger.etcd.supervisor.generations import LogPosition, get_first_term, split_cluster_id
+from guildhall.ledger.etcd.supervisor.guard import Guard, Inspect
+from guildhall.ledger.etcd.supervisor.membership import Membership
+from guildhall.ledger.etcd.supervisor.messages import ConfirmRound, GetStatus, Report, RoundId
+from guildhall.ledger.etcd.supervisor.recovery import RecoveryBlockedError, RecoveryRound, choose_seed
+from guildhall.ledger.etcd.supervisor.transitions import (
+    Blocked,
+    ReplicaState,
+    check_desired_replicas,
+    plan_transition,
+)
 from tests.support.etcd_simulation import create_configuration, create_topology
 from tests.support.reconfiguration_simulation import NAMES, run_seeds
 

@@ -1,10 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.ledger.etcd.generations import LogPosition, get_first_term
-from guildhall.ledger.etcd.guard import Guard, Inspect, RunMember, Wait
-from guildhall.ledger.etcd.messages import GetStatus, JoinRound, Report, RoundId, StartGeneration
-from guildhall.ledger.etcd.recovery import RecoveryBlockedError, RecoveryRound, choose_seed
+from guildhall.ledger.etcd.supervisor.generations import LogPosition, get_first_term
+from guildhall.ledger.etcd.supervisor.guard import Guard, Inspect, RunMember, Wait
+from guildhall.ledger.etcd.supervisor.messages import GetStatus, JoinRound, Report, RoundId, StartGeneration
+from guildhall.ledger.etcd.supervisor.recovery import RecoveryBlockedError, RecoveryRound, choose_seed
 from tests.support.etcd_simulation import create_configuration, create_topology
 
 TOPOLOGY = create_topology(3)

@@ -7,11 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.errors import UnavailableError
-from guildhall.ledger.etcd.commit_position import CommitPosition, GenerationOrigin, read_commit_position
-from guildhall.ledger.etcd.gateway import ResponseHeader
-from guildhall.ledger.etcd.generations import create_cluster_id
-from guildhall.ledger.etcd.recovery import RecoveryBlockedError, choose_seed
-from guildhall.ledger.etcd.rollback import RollbackDetector
+from guildhall.ledger.etcd.client.gateway import ResponseHeader
+from guildhall.ledger.etcd.client.rollback import RollbackDetector
+from guildhall.ledger.etcd.supervisor.commit_position import (
+    CommitPosition,
+    GenerationOrigin,
+    read_commit_position,
+)
+from guildhall.ledger.etcd.supervisor.generations import create_cluster_id
+from guildhall.ledger.etcd.supervisor.recovery import RecoveryBlockedError, choose_seed
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get
 from tests.ledger.etcd.test_recovery import BOOTSTRAP, LOST, SHORT, create_report

@@ -7,10 +7,10 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from guildhall.ledger.etcd.client import EtcdClient
-from guildhall.ledger.etcd.failover import LeaderFailover, replace_slow_leader
-from guildhall.ledger.etcd.gateway import Gateway, MemberStatus, ResponseHeader, get_client_url
-from guildhall.ledger.etcd.probes import MemberProber
+from guildhall.ledger.etcd.client.gateway import Gateway, MemberStatus, ResponseHeader, get_client_url
+from guildhall.ledger.etcd.client.probes import MemberProber
+from guildhall.ledger.etcd.client.store import EtcdClient
+from guildhall.ledger.etcd.supervisor.failover import LeaderFailover, replace_slow_leader
 from guildhall.system.task_set import TaskSet
 from tests.support.coroutines import run_async
 from tests.support.etcd import EtcdCluster

@@ -7,9 +7,9 @@ import shlex
 
 import pytest
 
-from guildhall.ledger.etcd.binary import find_etcd_binary
-from guildhall.ledger.etcd.guard import MEMBER_TIMEOUT, OUTAGE_TIMEOUT, Guard, Wait
-from guildhall.ledger.etcd.messages import GetStatus
+from guildhall.ledger.etcd.supervisor.binary import find_etcd_binary
+from guildhall.ledger.etcd.supervisor.guard import MEMBER_TIMEOUT, OUTAGE_TIMEOUT, Guard, Wait
+from guildhall.ledger.etcd.supervisor.messages import GetStatus
 from guildhall.testing.faults.network import LISTEN_ADDRESS
 from guildhall.testing.faults.processes import has_exited
 from tests.ledger.etcd.test_recovery import TOPOLOGY

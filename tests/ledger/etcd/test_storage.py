@@ -1,10 +1,10 @@
 import pytest
 
 from guildhall.errors import ConflictError
-from guildhall.ledger.etcd.bootstrap import write_bootstrap
-from guildhall.ledger.etcd.generations import create_cluster_id, derive_member_id
-from guildhall.ledger.etcd.raft_log import WAL_PATH, RaftLog, create_seed_log
-from guildhall.ledger.etcd.storage import MemberStorage
+from guildhall.ledger.etcd.log_files.raft_log import WAL_PATH, RaftLog, create_seed_log
+from guildhall.ledger.etcd.supervisor.bootstrap import write_bootstrap
+from guildhall.ledger.etcd.supervisor.generations import create_cluster_id, derive_member_id
+from guildhall.ledger.etcd.supervisor.storage import MemberStorage
 from tests.support.etcd_simulation import create_topology
 
 CLUSTER_ID = create_cluster_id(7, 1)

@@ -13,9 +13,9 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.errors import UnavailableError
-from guildhall.ledger.etcd.bootstrap import write_bootstrap
-from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, WAL_PATH, read_log
-from guildhall.ledger.etcd.verification import _read_revision_sums
+from guildhall.ledger.etcd.log_files.raft_log import SNAPSHOT_PATH, WAL_PATH, read_log
+from guildhall.ledger.etcd.supervisor.bootstrap import write_bootstrap
+from guildhall.ledger.etcd.supervisor.verification import _read_revision_sums
 from guildhall.ledger.keyspace.transactions import Delete, Get, Put
 from guildhall.testing.faults.processes import has_exited
 from tests.support.etcd import (
@@ -246,7 +246,7 @@ async def test_revision_sums_do_not_depend_on_the_page_size(cluster):
         await cluster.run_transaction([], [Put(f"key-{index:02}", b"")])
     await cluster.run_transaction([], [Delete("key-05", "key-30")])
     expected = await _read_revision_sums(cluster.create_gateway(0, 60))
-    with patch("guildhall.ledger.etcd.gateway.SCAN_PAGE_KEY_COUNT", 3):
+    with patch("guildhall.ledger.etcd.client.gateway.SCAN_PAGE_KEY_COUNT", 3):
         assert await _read_revision_sums(cluster.create_gateway(0, 60)) == expected
 
 

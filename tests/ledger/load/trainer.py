@@ -13,11 +13,11 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control.quotas import allocate_batch
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import FINGERPRINT_SIZE, Status, encode_entries
-from guildhall.accounting.quotas import allocate_batch
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepPayload, compute_sha256, encode_record
-from guildhall.accounting.validation_draw import create_draw
+from guildhall.accounting.steps.validation_draw import create_draw
 from guildhall.config import ServiceConfig, load_config
 from guildhall.errors import ConflictError, FencedError, UnavailableError
 from guildhall.ledger.client import LedgerClient

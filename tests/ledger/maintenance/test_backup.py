@@ -3,7 +3,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from guildhall.accounting.events import RetentionChanged, SkillRegistered
+from guildhall.accounting.control.events import RetentionChanged, SkillRegistered
 from guildhall.accounting.export_format import StepFrame, read_export
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.dataplane.models import ModelKey, ModelStore

@@ -6,8 +6,8 @@ import itertools
 
 import pytest
 
-from guildhall.accounting.adjustments import Adjustment
-from guildhall.accounting.events import ProfileEdited, RetentionChanged
+from guildhall.accounting.control.adjustments import Adjustment
+from guildhall.accounting.control.events import ProfileEdited, RetentionChanged
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.accounting.profiles import DenyAll
 from guildhall.errors import ConflictError, ExpiredError

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from guildhall.accounting.events import SkillRegistered
+from guildhall.accounting.control.events import SkillRegistered
 from guildhall.accounting.records import compute_sha256
 from guildhall.errors import NotFoundError, UnavailableError
 from guildhall.ledger.maintenance.backup import IncompleteBackupError, create_backup

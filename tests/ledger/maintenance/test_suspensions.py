@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, decode_entries
-from guildhall.accounting.settlement import Payment
-from guildhall.accounting.verification import verify_entries, verify_successor
+from guildhall.accounting.pay.settlement import Payment
+from guildhall.accounting.steps.verification import verify_entries, verify_successor
 from guildhall.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError, UnavailableError
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger

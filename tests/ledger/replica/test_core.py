@@ -5,8 +5,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.control.events import ProfileEdited
 from guildhall.accounting.entries import Reason, Status, encode_entries
-from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.errors import ConflictError, FencedError, IntegrityError, UnavailableError
 from guildhall.ledger.replica.core import (

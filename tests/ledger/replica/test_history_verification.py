@@ -6,7 +6,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.epochs import EPOCHS_PER_GENERATION
+from guildhall.accounting.control.epochs import EPOCHS_PER_GENERATION
 from guildhall.accounting.records import decode_record
 from guildhall.errors import FencedError, UnavailableError
 from guildhall.ledger.replica import history, server

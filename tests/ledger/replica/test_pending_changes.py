@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from guildhall.accounting.events import (
+from guildhall.accounting.control.events import (
     LedgerRestored,
     RetentionChanged,
     SkillRegistered,

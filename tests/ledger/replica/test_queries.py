@@ -5,10 +5,10 @@ import tracemalloc
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.balances import decode_balances
+from guildhall.accounting.control.events import MemberAdmitted, MemberRemoved, ProfileEdited
 from guildhall.accounting.entries import decode_entries
-from guildhall.accounting.events import MemberAdmitted, MemberRemoved, ProfileEdited
 from guildhall.accounting.profiles import MaxUpdateNorm, Profile
+from guildhall.accounting.steps.balances import decode_balances
 from guildhall.errors import InvalidInputError, NotFoundError, UnavailableError
 from guildhall.ledger.replica.core import ReplicaCore, initialize_storage
 from guildhall.ledger.replica.history import History

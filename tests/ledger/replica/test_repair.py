@@ -3,7 +3,7 @@ import shutil
 
 import pytest
 
-from guildhall.accounting.events import SkillRegistered
+from guildhall.accounting.control.events import SkillRegistered
 from guildhall.errors import UnavailableError
 from guildhall.ledger.replica import server
 from guildhall.ledger.replica.repair import Repairer

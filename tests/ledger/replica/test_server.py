@@ -7,7 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from guildhall.accounting.events import RetentionChanged, SkillRegistered
+from guildhall.accounting.control.events import RetentionChanged, SkillRegistered
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.errors import ConflictError, ExpiredError, UnavailableError
 from guildhall.ledger.months.treasury import Treasury

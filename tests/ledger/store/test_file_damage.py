@@ -7,7 +7,7 @@ import random
 import msgspec
 import pytest
 
-from guildhall.accounting.events import NodeDataChanged, SkillRegistered
+from guildhall.accounting.control.events import NodeDataChanged, SkillRegistered
 from guildhall.formats.frames import FRAME_HEADER, encode_frames, find_intact_frames, read_frames
 from guildhall.ledger.replica import scrubber, server
 from guildhall.ledger.replica.core import ReplicaCore, initialize_storage

@@ -8,8 +8,8 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.control import apply_events
-from guildhall.accounting.events import Event, TokenIssued
+from guildhall.accounting.control.events import Event, TokenIssued
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.records import create_head, encode_record
 from guildhall.errors import UnavailableError
 from guildhall.ledger.control.record_budget import measure_change

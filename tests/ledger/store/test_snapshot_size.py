@@ -3,10 +3,11 @@
 import random
 import string
 
-from guildhall.accounting import control, events
-from guildhall.accounting.dataset_priority import MAX_EARLIER_REPORT_COUNT
+from guildhall.accounting.control import events
+from guildhall.accounting.control import state as control
+from guildhall.accounting.control.dataset_priority import MAX_EARLIER_REPORT_COUNT
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.manifest import MAX_IDENTIFIER_LENGTH
-from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import MaxSkillLoss
 from guildhall.api.renewals import MAX_SUCCESSOR_COUNT
 from guildhall.api.routes.tokens import MAX_TOKEN_COUNT

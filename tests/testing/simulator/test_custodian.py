@@ -4,13 +4,12 @@ from collections import Counter
 
 import pytest
 
-from guildhall.accounting import noise_floor
 from guildhall.accounting.entries import Reason, Status, decode_entries
+from guildhall.accounting.steps import noise_floor
 from guildhall.agent import shares
 from guildhall.custodian import core, jobs
 from guildhall.custodian.core import CustodianCore
 from guildhall.errors import ConflictError
-from guildhall.formats.wire.agent_messages import VisitFailed
 from guildhall.orchestrator import plans
 from guildhall.protection import splitting
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
@@ -18,6 +17,7 @@ from guildhall.testing.simulator.faults import Fault, SharePhase
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.testing.simulator.occurrences import Occurrence
 from guildhall.testing.simulator.run import run_protected_seed
+from guildhall.wire.agent_messages import VisitFailed
 from guildhall.worker import noise_exchange, updates
 from guildhall.worker import shares as collection
 

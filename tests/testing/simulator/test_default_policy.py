@@ -2,8 +2,8 @@
 
 import pytest
 
-from guildhall.accounting.convergence import MIN_PLATEAU_STEP_COUNT
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.steps.convergence import MIN_PLATEAU_STEP_COUNT
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.cluster import ClusterShape
 from guildhall.testing.simulator.run import run_scenario, run_seed

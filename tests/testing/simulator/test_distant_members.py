@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, decode_entries
 from guildhall.accounting.profiles import MaxUpdateNorm
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster

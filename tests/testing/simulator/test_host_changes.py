@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.config.cluster import ClusterConfiguration
-from guildhall.ledger.etcd import transitions
-from guildhall.ledger.etcd.transitions import ReplicaState
+from guildhall.ledger.etcd.supervisor import transitions
+from guildhall.ledger.etcd.supervisor.transitions import ReplicaState
 from guildhall.ledger.keyspace.configuration import create_configuration_writes
 from guildhall.ledger.keyspace.transactions import RevisionCondition
 from guildhall.ledger.training import leadership

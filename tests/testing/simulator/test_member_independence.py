@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
+from guildhall.accounting.control.events import ProfileEdited
 from guildhall.accounting.entries import Reason, Status, decode_entries
-from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.profiles import ExcludeTask, MaxUpdateNorm
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler

@@ -2,9 +2,9 @@
 
 import pytest
 
-from guildhall.accounting import standings
-from guildhall.accounting.balances import Balances
 from guildhall.accounting.entries import Status, decode_entries
+from guildhall.accounting.steps import standings
+from guildhall.accounting.steps.balances import Balances
 from guildhall.api.entries import _describe_chunk
 from guildhall.client.statements import _create_entry_line
 from guildhall.orchestrator import plans

@@ -6,9 +6,9 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, Status, decode_entries
-from guildhall.accounting.validation_draw import EARLY_STEP_COUNT
+from guildhall.accounting.steps.validation_draw import EARLY_STEP_COUNT
 from guildhall.errors import InvalidInputError
 from guildhall.learning.scoring import compute_score
 from guildhall.ledger.keyspace import keys

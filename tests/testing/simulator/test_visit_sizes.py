@@ -3,12 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import decode_entries
-from guildhall.formats.wire.agent_messages import FirstRequest
 from guildhall.testing.simulator.agent import SimulatedAgent
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
+from guildhall.wire.agent_messages import FirstRequest
 
 SAMPLE_SECONDS = 0.3
 SHAPE = ClusterShape(nodes_per_member=1, worker_count=1, orchestrator_count=1, client_count=0)

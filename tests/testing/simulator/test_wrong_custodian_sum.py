@@ -3,11 +3,11 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.entries import Reason, decode_entries
-from guildhall.formats.wire.custodian_messages import ReleasedSum
 from guildhall.protection.projections import compute_exact_fingerprint
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
+from guildhall.wire.custodian_messages import ReleasedSum
 from guildhall.worker.custodian_links import CustodianLinks
 
 

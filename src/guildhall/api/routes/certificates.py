@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from prometheus_client import Gauge
 
 from guildhall import schemas
-from guildhall.accounting.control import Member
+from guildhall.accounting.control.state import Member
 from guildhall.api.access import READERS, can_access_member
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import ETCD_SCAN_COST_SECONDS, OperationGroup

@@ -1,7 +1,7 @@
 """The state of the cluster, and the operator's controls over training."""
 
 from guildhall import schemas
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
 from guildhall.api.access import ALL_ROLES, READERS
 from guildhall.api.context import RequestContext

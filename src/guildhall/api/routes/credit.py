@@ -8,11 +8,11 @@ from msgspec import UNSET, Meta
 from msgspec.structs import replace
 
 from guildhall import schemas
-from guildhall.accounting.control import Member
+from guildhall.accounting.control.months import get_month_of_step
+from guildhall.accounting.control.state import Member
 from guildhall.accounting.entries import Entries, decode_entries
-from guildhall.accounting.months import get_month_of_step
-from guildhall.accounting.noise_floor import SAMPLE_WEIGHT, sum_noise_weights
 from guildhall.accounting.records import StepRecord
+from guildhall.accounting.steps.noise_floor import SAMPLE_WEIGHT, sum_noise_weights
 from guildhall.api.access import READERS, STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.entries import describe_entries

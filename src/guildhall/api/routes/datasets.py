@@ -10,11 +10,11 @@ import msgspec
 from msgspec import Meta
 
 from guildhall import schemas
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import HeldOutSetReplaced, SkillRegistered, ValidationSetReplaced
-from guildhall.accounting.pool_sensitivity import HalfTotals, PoolSensitivity
+from guildhall.accounting.control.events import HeldOutSetReplaced, SkillRegistered, ValidationSetReplaced
+from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.pay.pool_sensitivity import HalfTotals, PoolSensitivity
 from guildhall.accounting.records import compute_sha256, decode_record
-from guildhall.accounting.validation_draw import get_draw_size
+from guildhall.accounting.steps.validation_draw import get_draw_size
 from guildhall.api.access import PROFILE_READERS, can_access_member
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, UrlNumber

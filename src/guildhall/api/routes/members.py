@@ -6,8 +6,13 @@ import contextlib
 import msgspec
 
 from guildhall import schemas
-from guildhall.accounting.control import ControlState, Member, Node
-from guildhall.accounting.events import MemberAdmitted, MemberRemoved, NodeEnrolled, SampleLimitChanged
+from guildhall.accounting.control.events import (
+    MemberAdmitted,
+    MemberRemoved,
+    NodeEnrolled,
+    SampleLimitChanged,
+)
+from guildhall.accounting.control.state import ControlState, Member, Node
 from guildhall.accounting.profiles import list_total_rules
 from guildhall.api.access import PROFILE_READERS, READERS, STAFF
 from guildhall.api.context import RequestContext

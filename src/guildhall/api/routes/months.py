@@ -6,12 +6,12 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from guildhall import schemas
-from guildhall.accounting.adjustments import Adjustment
-from guildhall.accounting.bank_identifiers import is_damaged_reference
-from guildhall.accounting.currencies import Currency
-from guildhall.accounting.events import CurrencyDecimalsRecorded
-from guildhall.accounting.months import Month, parse_month
-from guildhall.accounting.settlement import Payout, Settlement
+from guildhall.accounting.control.adjustments import Adjustment
+from guildhall.accounting.control.events import CurrencyDecimalsRecorded
+from guildhall.accounting.control.months import Month, parse_month
+from guildhall.accounting.pay.bank_identifiers import is_damaged_reference
+from guildhall.accounting.pay.currencies import Currency
+from guildhall.accounting.pay.settlement import Payout, Settlement
 from guildhall.api.access import READERS, can_access_member
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import ETCD_SCAN_COST_SECONDS, OperationGroup

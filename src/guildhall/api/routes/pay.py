@@ -5,9 +5,9 @@ from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.months import Month, get_started_month
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.control.months import Month, get_started_month
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.state import ControlState
 from guildhall.api.access import PROFILE_READERS, READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.explanations import explain_earnings

@@ -1,8 +1,8 @@
 """Value profiles, and the keys that sign them."""
 
 from guildhall import schemas
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import MemberKeysChanged, ProfileEdited
+from guildhall.accounting.control.events import MemberKeysChanged, ProfileEdited
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.profiles import Profile
 from guildhall.api.access import PROFILE_READERS
 from guildhall.api.context import RequestContext

@@ -6,11 +6,11 @@ import contextlib
 from msgspec import UNSET
 
 from guildhall import schemas
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.epochs import get_generation
-from guildhall.accounting.events import MemberReinstated, ProfileConfirmed, TokenReinstated
+from guildhall.accounting.control.epochs import get_generation
+from guildhall.accounting.control.events import MemberReinstated, ProfileConfirmed, TokenReinstated
+from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.pay.settlement import Payout
 from guildhall.accounting.profiles import Profile
-from guildhall.accounting.settlement import Payout
 from guildhall.api.access import STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup

@@ -5,9 +5,9 @@ from typing import Annotated
 from msgspec import Meta
 
 from guildhall import schemas
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import TokenIssued, TokenRevoked
-from guildhall.accounting.tokens import create_token, create_token_change, get_expiry_time
+from guildhall.accounting.control.events import TokenIssued, TokenRevoked
+from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.control.tokens import create_token, create_token_change, get_expiry_time
 from guildhall.api.access import ALL_ROLES, READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup

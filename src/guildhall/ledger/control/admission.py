@@ -5,8 +5,8 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from guildhall.accounting import events
-from guildhall.accounting.control import ControlState, DatasetIndex, apply_events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import ControlState, DatasetIndex, apply_events
 from guildhall.errors import InvalidInputError, RateLimitError
 from guildhall.ledger.control.restrictions import is_finite_restriction
 

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from guildhall.accounting.events import Change, Event, LedgerRestored, TokenRevoked
+from guildhall.accounting.control.events import Change, Event, LedgerRestored, TokenRevoked
 from guildhall.errors import UnavailableError
 from guildhall.formats.events import decode_stored_event, encode_stored_event
 from guildhall.ledger.keyspace import keys

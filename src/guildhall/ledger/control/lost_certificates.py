@@ -1,6 +1,6 @@
 """Recognizes the enrollments and renewals that a restore has lost. No I/O."""
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.state import ControlState
 from guildhall.transport.certificates import get_serial_expiry
 
 

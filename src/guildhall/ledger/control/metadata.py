@@ -6,10 +6,10 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from guildhall.accounting.control import ControlState, apply_events
-from guildhall.accounting.epochs import get_generation
-from guildhall.accounting.events import Change, Event, list_event_assets
-from guildhall.accounting.months import Month
+from guildhall.accounting.control.epochs import get_generation
+from guildhall.accounting.control.events import Change, Event, list_event_assets
+from guildhall.accounting.control.months import Month
+from guildhall.accounting.control.state import ControlState, apply_events
 from guildhall.accounting.records import Head
 from guildhall.errors import GuildhallError, RateLimitError, UnavailableError
 from guildhall.ledger.control import control_log

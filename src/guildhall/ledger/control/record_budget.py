@@ -13,8 +13,8 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from guildhall.accounting import events
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import ControlState
 from guildhall.errors import GuildhallError, InvalidInputError, RateLimitError, UnavailableError
 from guildhall.ledger.control.restrictions import is_finite_restriction, is_tighter_profile
 from guildhall.ledger.keyspace import keys

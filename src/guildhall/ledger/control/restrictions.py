@@ -1,7 +1,7 @@
 """Recognizes the changes by which a member withdraws consent or access, which limits must not refuse."""
 
-from guildhall.accounting import events
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.profiles import DenyAll, list_relaxed_rules, list_total_rules
 
 

@@ -4,8 +4,8 @@ from collections.abc import Mapping
 
 import msgspec
 
-from guildhall.accounting.epochs import get_restored_epoch
-from guildhall.accounting.months import Month, parse_month
+from guildhall.accounting.control.epochs import get_restored_epoch
+from guildhall.accounting.control.months import Month, parse_month
 from guildhall.accounting.records import Head
 from guildhall.errors import UnavailableError
 from guildhall.formats.heads import decode_stored_head, encode_stored_head

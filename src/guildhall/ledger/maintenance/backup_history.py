@@ -5,11 +5,11 @@ from typing import TypeVar
 
 import msgspec
 
-from guildhall.accounting.adjustments import Adjustment
-from guildhall.accounting.events import Event
+from guildhall.accounting.control.adjustments import Adjustment
+from guildhall.accounting.control.events import Event
+from guildhall.accounting.pay.settlement import Payout, Settlement
 from guildhall.accounting.records import compute_sha256, decode_record
-from guildhall.accounting.settlement import Payout, Settlement
-from guildhall.accounting.treasury_facts import TreasuryFacts, describe_lost_facts
+from guildhall.accounting.steps.treasury_facts import TreasuryFacts, describe_lost_facts
 from guildhall.ledger.control.control_log import decode_events
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import KeyValue, TransactionResult

@@ -6,7 +6,7 @@ from pathlib import Path
 from guildhall.accounting.records import StepPayload, compute_sha256
 from guildhall.errors import InvalidInputError
 from guildhall.ledger.data_directory import check_no_ledger_data, lock_data_directory
-from guildhall.ledger.etcd.bootstrap import write_bootstrap
+from guildhall.ledger.etcd.supervisor.bootstrap import write_bootstrap
 from guildhall.ledger.keyspace.keys import create_initial_keys
 from guildhall.ledger.replica.core import initialize_storage
 from guildhall.ledger.store.state import advance_state

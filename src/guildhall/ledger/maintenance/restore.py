@@ -8,13 +8,13 @@ from typing import NamedTuple
 
 import msgspec
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import LedgerRestored, RetentionChanged, list_event_assets
+from guildhall.accounting.control.events import LedgerRestored, RetentionChanged, list_event_assets
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.records import Head, StepRecord, decode_record
 from guildhall.errors import IntegrityError
 from guildhall.ledger.control.control_log import add_initial_changes
 from guildhall.ledger.data_directory import check_no_ledger_data, lock_data_directory
-from guildhall.ledger.etcd.bootstrap import write_bootstrap
+from guildhall.ledger.etcd.supervisor.bootstrap import write_bootstrap
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.maintenance.backup import BackupManifest, read_manifest
 from guildhall.ledger.maintenance.backup_history import decode_pending_events

@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from guildhall.accounting.adjustments import Adjustment, select_effective_adjustments
-from guildhall.accounting.months import Month
+from guildhall.accounting.control.adjustments import Adjustment, select_effective_adjustments
+from guildhall.accounting.control.months import Month
 from guildhall.errors import InvalidInputError
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import (

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import msgspec
 from msgspec.structs import replace
 
-from guildhall.accounting.months import Month, get_next_month
+from guildhall.accounting.control.months import Month, get_next_month
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import (
     Condition,

@@ -7,8 +7,8 @@ from dataclasses import dataclass, field
 import msgspec
 
 from guildhall.accounting.entries import decode_entries
+from guildhall.accounting.pay.weighted_totals import WeightedTotals
 from guildhall.accounting.records import Head, compute_sha256, decode_record
-from guildhall.accounting.weighted_totals import WeightedTotals
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get, Put, TransactionStore
 from guildhall.ledger.replication.replica_client import ReplicaClient

@@ -5,10 +5,10 @@ import logging
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from guildhall.accounting.month_totals import Boundary, MonthTotals, compute_month_totals
-from guildhall.accounting.months import Month
-from guildhall.accounting.pay_rules import SettlementRule
-from guildhall.accounting.valuation import RULE_VERSION, is_history_complete
+from guildhall.accounting.control.months import Month
+from guildhall.accounting.control.pay_rules import SettlementRule
+from guildhall.accounting.pay.month_totals import Boundary, MonthTotals, compute_month_totals
+from guildhall.accounting.pay.valuation import RULE_VERSION, is_history_complete
 from guildhall.errors import GuildhallError
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace.transactions import TransactionStore

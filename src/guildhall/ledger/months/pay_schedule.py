@@ -8,10 +8,10 @@ import contextlib
 import functools
 from collections.abc import Awaitable, Callable
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import Change, PayRulesAdopted, PayRulesScheduled
-from guildhall.accounting.months import get_next_month
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.control.events import Change, PayRulesAdopted, PayRulesScheduled
+from guildhall.accounting.control.months import get_next_month
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.state import ControlState
 from guildhall.errors import ConflictError
 from guildhall.ledger.control.admission import Precondition
 from guildhall.ledger.control.metadata import LedgerView, MetadataStore

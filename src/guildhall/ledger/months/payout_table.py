@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from guildhall.accounting.settlement import Payout
+from guildhall.accounting.pay.settlement import Payout
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get, Put, RevisionCondition, TransactionStore
 from guildhall.ledger.keyspace.write_guard import create_revision_condition

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 import msgspec
 
-from guildhall.accounting.payouts import record_transfer, require_reference, sum_transfers
-from guildhall.accounting.settlement import MAX_REVENUE_CENTS, Payment, Payout, Settlement, create_payout
+from guildhall.accounting.pay.payouts import record_transfer, require_reference, sum_transfers
+from guildhall.accounting.pay.settlement import MAX_REVENUE_CENTS, Payment, Payout, Settlement, create_payout
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.ledger.months.adjustment_log import AdjustmentLog
 from guildhall.ledger.months.payout_table import PayoutTable

@@ -9,8 +9,8 @@ from collections.abc import Awaitable, Callable, Sequence
 import msgspec
 from msgspec.structs import replace
 
+from guildhall.accounting.pay.settlement import Settlement, verify_total
 from guildhall.accounting.records import compute_sha256
-from guildhall.accounting.settlement import Settlement, verify_total
 from guildhall.errors import IntegrityError, NotFoundError
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace import keys

@@ -9,23 +9,22 @@ from collections.abc import Mapping, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from guildhall.accounting.adjustments import Adjustment, validate_adjustment
-from guildhall.accounting.events import TreasuryReconciled
-from guildhall.accounting.months import (
+from guildhall.accounting.control.adjustments import Adjustment, validate_adjustment
+from guildhall.accounting.control.events import TreasuryReconciled
+from guildhall.accounting.control.months import (
     Month,
     find_month,
     get_calendar_month,
     get_started_month,
     has_calendar_month_ended,
 )
-from guildhall.accounting.payouts import (
+from guildhall.accounting.pay.payouts import (
     complete_payouts,
     record_transfer,
     require_reference,
     validate_reference,
 )
-from guildhall.accounting.records import decode_record_header
-from guildhall.accounting.settlement import (
+from guildhall.accounting.pay.settlement import (
     Payment,
     Payout,
     Settlement,
@@ -33,7 +32,8 @@ from guildhall.accounting.settlement import (
     settle_totals,
     validate_revenue,
 )
-from guildhall.accounting.valuation import RULE_VERSION, list_rule_versions
+from guildhall.accounting.pay.valuation import RULE_VERSION, list_rule_versions
+from guildhall.accounting.records import decode_record_header
 from guildhall.config.cluster import get_majority_size
 from guildhall.errors import ConflictError, NotFoundError, RateLimitError, UnavailableError
 from guildhall.ledger.control.metadata import LedgerView, MetadataStore

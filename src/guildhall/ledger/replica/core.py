@@ -7,7 +7,7 @@ import threading
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Protocol
 
-from guildhall.accounting.epochs import get_generation
+from guildhall.accounting.control.epochs import get_generation
 from guildhall.accounting.records import Head, StepPayload, StepRecord, decode_record
 from guildhall.errors import ConflictError, FencedError, IntegrityError, UnavailableError
 from guildhall.ledger.replica.payloads import PayloadVerifier, list_verified_blobs

@@ -4,10 +4,10 @@ import functools
 from collections.abc import Callable
 from typing import NamedTuple
 
-from guildhall.accounting.control import ControlState, apply_events
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.state import ControlState, apply_events
 from guildhall.accounting.entries import Entries, decode_entries
-from guildhall.accounting.month_totals import Boundary
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.pay.month_totals import Boundary
 from guildhall.accounting.records import Head, StepRecord, compute_sha256, decode_record, decode_record_header
 from guildhall.errors import ExpiredError, NotFoundError, NotRestoredError, UnavailableError
 from guildhall.ledger.control.metadata import LedgerView

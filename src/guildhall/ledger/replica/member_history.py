@@ -12,10 +12,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.entries import ENTRY_DTYPE, decode_entries, encode_entries
-from guildhall.accounting.month_totals import Boundary
+from guildhall.accounting.pay.month_totals import Boundary
+from guildhall.accounting.pay.weighted_totals import StepScale, measure_step
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import Head
-from guildhall.accounting.weighted_totals import StepScale, measure_step
 from guildhall.errors import IntegrityError, InvalidInputError, NotFoundError
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replication import replica_messages as messages

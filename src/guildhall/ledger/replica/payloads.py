@@ -4,13 +4,13 @@ from collections.abc import Callable
 
 import numpy as np
 
+from guildhall.accounting.control.events import has_model_change
 from guildhall.accounting.entries import decode_entries
-from guildhall.accounting.events import has_model_change
-from guildhall.accounting.fingerprints import Fingerprinter
-from guildhall.accounting.pinned_members import PinnedMembers
 from guildhall.accounting.records import StepPayload, StepRecord, compute_sha256
-from guildhall.accounting.skill_totals import verify_skill_gains
-from guildhall.accounting.verification import (
+from guildhall.accounting.steps.fingerprints import Fingerprinter
+from guildhall.accounting.steps.pinned_members import PinnedMembers
+from guildhall.accounting.steps.skill_totals import verify_skill_gains
+from guildhall.accounting.steps.verification import (
     verify_entries,
     verify_fingerprints,
     verify_successor,

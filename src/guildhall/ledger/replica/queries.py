@@ -1,8 +1,8 @@
 """Answers to read requests, and their cost."""
 
-from guildhall.accounting.balances import encode_balances
 from guildhall.accounting.profiles import list_total_rules
 from guildhall.accounting.records import Head
+from guildhall.accounting.steps.balances import encode_balances
 from guildhall.errors import NotFoundError
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.member_history import find_profile, get_rest_of_segment, list_member_entries

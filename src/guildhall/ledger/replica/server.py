@@ -15,7 +15,6 @@ from guildhall.accounting.records import Head
 from guildhall.config import LedgerConfig
 from guildhall.config.cluster import ClusterConfiguration
 from guildhall.errors import GuildhallError, NotFoundError, NotRestoredError, UnavailableError
-from guildhall.formats.wire.protocols import REPLICA_PROTOCOL
 from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.replica.capacity import CapacityMonitor
 from guildhall.ledger.replica.core import BehindHeadError, ReplicaCore
@@ -34,6 +33,7 @@ from guildhall.ledger.replication.replica_transfer import TransferMessage, Trans
 from guildhall.ledger.store.step_store import StepStore
 from guildhall.transport.rpc import serve_rpc
 from guildhall.transport.tls import PeerIdentity, create_tls_context
+from guildhall.wire.protocols import REPLICA_PROTOCOL
 
 CALLER_ROLES = ("orchestrator", "worker", "api", "ledger", "operator")
 REPAIR_INTERVAL_SECONDS = 0.2

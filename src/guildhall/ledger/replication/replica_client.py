@@ -9,16 +9,16 @@ from collections.abc import Iterator, Sequence
 from types import NoneType
 from typing import Self, cast
 
-from guildhall.accounting.balances import Balances, decode_balances
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.month_totals import Boundary
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.pay.month_totals import Boundary
+from guildhall.accounting.pay.weighted_totals import StepScale
 from guildhall.accounting.profiles import Profile
-from guildhall.accounting.progress import Progress
 from guildhall.accounting.records import Head, StepPayload, compute_sha256, decode_record_header
-from guildhall.accounting.weighted_totals import StepScale
+from guildhall.accounting.steps.balances import Balances, decode_balances
+from guildhall.accounting.steps.progress import Progress
 from guildhall.config import TlsConfig, Topology
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import NotFoundError, UnavailableError

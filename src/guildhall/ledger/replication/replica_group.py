@@ -21,7 +21,6 @@ from guildhall.errors import (
     UnavailableError,
     UnsupportedFormatError,
 )
-from guildhall.formats.wire.protocols import REPLICA_PROTOCOL
 from guildhall.ledger.replication.replica_messages import (
     REPLICA_ROLE,
     GetAsset,
@@ -40,6 +39,7 @@ from guildhall.system.task_set import TaskSet
 from guildhall.transport.hedging import Answer, HedgedRequest
 from guildhall.transport.rpc import RpcClient
 from guildhall.transport.tls import create_tls_context
+from guildhall.wire.protocols import REPLICA_PROTOCOL
 
 T = TypeVar("T")
 

@@ -2,11 +2,11 @@
 
 from msgspec import Struct
 
-from guildhall.accounting.control import Member
+from guildhall.accounting.control.state import Member
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.pay.weighted_totals import StepScale
 from guildhall.accounting.records import Head, StepPayload
-from guildhall.accounting.skill_totals import MemberTotals
-from guildhall.accounting.weighted_totals import StepScale
+from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.ledger.store.layout import BlobKind
 
 REPLICA_ROLE = "ledger"

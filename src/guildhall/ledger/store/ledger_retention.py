@@ -1,6 +1,6 @@
 """The retention that follows from a committed state and the acknowledged changes after it."""
 
-from guildhall.accounting.events import RetentionChanged
+from guildhall.accounting.control.events import RetentionChanged
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.store.retention import Retention, RetentionPeriod, get_month_ends
 from guildhall.ledger.store.state import LedgerState

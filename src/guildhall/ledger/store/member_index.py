@@ -14,11 +14,11 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from guildhall.accounting.control.events import ProfileEdited
 from guildhall.accounting.entries import ENTRY_DTYPE, Entries, encode_entries
-from guildhall.accounting.events import ProfileEdited
+from guildhall.accounting.pay.weighted_totals import StepScale, measure_step
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import StepRecord
-from guildhall.accounting.weighted_totals import StepScale, measure_step
 from guildhall.formats.frames import FRAME_HEADER, decode_frame, encode_frames
 from guildhall.formats.versions import MEMBER_INDEX_FORMAT
 from guildhall.ledger.store.files import FileTree, list_names, read_file

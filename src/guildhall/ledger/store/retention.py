@@ -4,8 +4,8 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
+from guildhall.accounting.control.months import Month
 from guildhall.accounting.manifest import RetentionPolicy
-from guildhall.accounting.months import Month
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, RecordHeader
 
 # A sample starts at a checkpoint, from which the optimizer state of its other versions is replayed.

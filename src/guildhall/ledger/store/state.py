@@ -7,11 +7,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting import events
-from guildhall.accounting.control import ControlState, apply_events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import ControlState, apply_events
 from guildhall.accounting.entries import decode_entries
-from guildhall.accounting.month_totals import Boundary
-from guildhall.accounting.progress import Progress, advance_progress
+from guildhall.accounting.pay.month_totals import Boundary
 from guildhall.accounting.records import (
     GENESIS_STEP,
     Head,
@@ -20,7 +19,8 @@ from guildhall.accounting.records import (
     decode_record,
     decode_record_header,
 )
-from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
+from guildhall.accounting.steps.progress import Progress, advance_progress
+from guildhall.accounting.steps.skill_totals import SkillTotals, advance_skill_totals
 from guildhall.errors import IntegrityError
 from guildhall.formats.snapshots import (
     Frames,

@@ -3,11 +3,11 @@
 import msgspec
 import numpy as np
 
-from guildhall.accounting.balances import decode_balances, encode_balances
 from guildhall.accounting.entries import Entries
-from guildhall.accounting.month_totals import Boundary
+from guildhall.accounting.pay.month_totals import Boundary
+from guildhall.accounting.pay.weighted_totals import WeightedTotals
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
-from guildhall.accounting.weighted_totals import WeightedTotals
+from guildhall.accounting.steps.balances import decode_balances, encode_balances
 
 # Snapshots of earlier releases lack the weighted totals, so their records must add none.
 FIRST_FORMAT_WITH_WEIGHTED_TOTALS = 5

@@ -4,9 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control.events import Change, Event
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import create_entries, encode_entries
-from guildhall.accounting.events import Change, Event
 from guildhall.accounting.records import GENESIS_STEP, StepPayload, StepRecord, compute_sha256, encode_record
 from guildhall.formats.weights import Checkpoint, Vector, encode_checkpoint, encode_weights
 

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 import msgspec
 from msgspec import Struct
 
-from guildhall.accounting.events import Event
+from guildhall.accounting.control.events import Event
 from guildhall.accounting.records import Head
 from guildhall.errors import ConflictError, FencedError, UnavailableError
 from guildhall.formats.heads import encode_stored_head

@@ -14,11 +14,11 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
 
-from guildhall.accounting.control import ControlState, apply_events
-from guildhall.accounting.discounts import compute_discounts
+from guildhall.accounting.control.events import Change, Event
+from guildhall.accounting.control.quotas import Allocation, allocate_batch
+from guildhall.accounting.control.state import ControlState, apply_events
 from guildhall.accounting.entries import Entries, Reason, create_entries, encode_entries
-from guildhall.accounting.events import Change, Event
-from guildhall.accounting.quotas import Allocation, allocate_batch
+from guildhall.accounting.pay.discounts import compute_discounts
 from guildhall.accounting.records import (
     CHECKPOINT_INTERVAL,
     Head,
@@ -28,7 +28,7 @@ from guildhall.accounting.records import (
     create_head,
     encode_record,
 )
-from guildhall.accounting.validation_draw import create_draw
+from guildhall.accounting.steps.validation_draw import create_draw
 from guildhall.errors import ConflictError, FencedError, UnavailableError
 from guildhall.formats.weights import Checkpoint, Vector, encode_checkpoint, encode_weights
 from guildhall.learning.update import advance_planner_state, get_learning_rate

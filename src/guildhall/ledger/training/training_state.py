@@ -6,8 +6,8 @@ from itertools import pairwise
 
 import numpy as np
 
+from guildhall.accounting.control.events import PolicyChanged, has_model_change
 from guildhall.accounting.entries import decode_entries
-from guildhall.accounting.events import PolicyChanged, has_model_change
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, Head, decode_record
 from guildhall.errors import ExpiredError
 from guildhall.formats.weights import Checkpoint, Vector, decode_checkpoint, decode_weights

@@ -9,13 +9,13 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from guildhall.accounting.audit import AuditReport, LedgerAudit
-from guildhall.accounting.balances import Balances
-from guildhall.accounting.control import ControlState, apply_events
+from guildhall.accounting.audit.exports import AuditReport, LedgerAudit
+from guildhall.accounting.control.state import ControlState, apply_events
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.export_format import StepFrame, read_export
 from guildhall.accounting.records import Head, create_head, decode_record
-from guildhall.accounting.treasury_facts import TreasuryFacts, describe_lost_facts
+from guildhall.accounting.steps.balances import Balances
+from guildhall.accounting.steps.treasury_facts import TreasuryFacts, describe_lost_facts
 from guildhall.client import Client
 from guildhall.errors import ConflictError, IntegrityError, RateLimitError, UnavailableError
 from guildhall.proofs.checkpoints import AuditedCheckpoint, CheckpointBody, SignedCheckpoint

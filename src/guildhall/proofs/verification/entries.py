@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from guildhall.accounting.entries import FINGERPRINT_SIZE, Entries, Reason, Status, create_entries
 from guildhall.accounting.profiles import Rules
-from guildhall.accounting.skill_totals import MemberTotals, advance_member_totals
+from guildhall.accounting.steps.skill_totals import MemberTotals, advance_member_totals
 from guildhall.client import Client
 from guildhall.errors import IntegrityError
 from guildhall.formats.entries import MAX_TOTAL_RULE_COUNT, NOISE_NONCE_BYTES

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from guildhall.accounting.member_keys import verify_signatures
+from guildhall.accounting.control.member_keys import verify_signatures
 from guildhall.accounting.profiles import Rules, describe_rules, list_relaxed_rules
 from guildhall.client import Client
 from guildhall.config import AgentConfig

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 
 from guildhall.accounting.profiles import Rules
-from guildhall.accounting.skill_totals import MemberTotals, name_gains
+from guildhall.accounting.steps.skill_totals import MemberTotals, name_gains
 from guildhall.member.checks import Check
 from guildhall.proofs.visit_log import (
     NO_HASH,

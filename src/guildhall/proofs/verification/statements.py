@@ -9,7 +9,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
-from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.errors import InvalidInputError
 from guildhall.member.checks import Check
 from guildhall.proofs.checkpoints import Proof

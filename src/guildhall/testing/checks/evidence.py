@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from guildhall import schemas
 from guildhall.accounting.export_format import read_export
-from guildhall.accounting.settlement import Settlement
+from guildhall.accounting.pay.settlement import Settlement
 from guildhall.config import load_config
 from guildhall.testing.checks.ledger import ExportedLedger
 from guildhall.testing.checks.reference_schedule import ScheduleRule, replay_schedule

@@ -8,13 +8,13 @@ from typing import TypeVar
 
 import numpy as np
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.epochs import get_generation
+from guildhall.accounting.control.months import Month
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.entries import ENTRY_DTYPE, Status, decode_entries
-from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.export_format import AssetFrame, Frame, HeaderFrame, SettlementFrame, StepFrame
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.months import Month
-from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import StepRecord, decode_record
 

@@ -10,10 +10,10 @@ import numpy as np
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Reason, Status
 from guildhall.accounting.profiles import DenyAll, Profile, Rules, list_total_rules
-from guildhall.accounting.skill_totals import MIN_TOTAL
+from guildhall.accounting.steps.skill_totals import MIN_TOTAL
 from guildhall.schemas import ProfileEdit, ProfileReceipt
 from guildhall.testing.checks.evidence import Check, Evidence, Observation, find_regressions
 from guildhall.testing.checks.ledger import ExportedLedger, get_revision_order

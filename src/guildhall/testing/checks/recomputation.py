@@ -11,7 +11,7 @@ from typing import Any, cast
 import numpy as np
 from msgspec import Struct
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.export_format import Frame, StepFrame
 from guildhall.accounting.profiles import Profile

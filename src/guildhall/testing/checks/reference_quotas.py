@@ -1,4 +1,4 @@
-"""The members' quotas, computed independently of accounting.quotas. Arrays have one element per member."""
+"""The quotas, computed independently of accounting.control.quotas. Arrays have one element per member."""
 
 import functools
 import heapq

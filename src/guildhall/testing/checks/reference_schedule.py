@@ -1,7 +1,7 @@
 """The reference for periods, skips, step quotas and sample cursors.
 
 The benchmark, the simulator and the tests all use it. It reads only records, and shares no logic with
-accounting.schedule or accounting.control.
+accounting.steps.schedule or accounting.control.state.
 """
 
 import enum
@@ -12,12 +12,12 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import Entries, Reason, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.noise_floor import get_min_sample_count
 from guildhall.accounting.profiles import DenyAll, Rules, SkillRule
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
+from guildhall.accounting.steps.noise_floor import get_min_sample_count
 from guildhall.testing.checks.reference_quotas import (
     Integers,
     compute_quotas,

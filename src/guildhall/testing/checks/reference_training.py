@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Entries, Reason, Status
 from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
-from guildhall.accounting.noise_floor import get_min_sample_count
 from guildhall.accounting.profiles import (
     ExcludeTask,
     MaxSkillGain,
@@ -22,10 +21,11 @@ from guildhall.accounting.profiles import (
     Rule,
 )
 from guildhall.accounting.records import StepRecord
+from guildhall.accounting.steps.noise_floor import get_min_sample_count
 from guildhall.formats.entries import count_used_samples
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
 from guildhall.protection.noise_keys import find_noise_seed
+from guildhall.wire.step_messages import StepKey
 
 Vector64 = NDArray[np.float64]
 # The variance per element of a whole batch's noise, relative to the squared learning rate.

@@ -8,7 +8,7 @@ from fractions import Fraction
 from typing import NamedTuple
 
 from guildhall.accounting.entries import Entries, Reason, Status
-from guildhall.accounting.settlement import Settlement
+from guildhall.accounting.pay.settlement import Settlement
 
 
 class ReferenceStep(NamedTuple):

@@ -7,10 +7,10 @@ from datetime import UTC, datetime
 from fractions import Fraction
 from itertools import pairwise
 
+from guildhall.accounting.control.events import PayRulesScheduled
+from guildhall.accounting.control.months import Month
 from guildhall.accounting.entries import decode_entries
-from guildhall.accounting.events import PayRulesScheduled
-from guildhall.accounting.months import Month
-from guildhall.accounting.settlement import Settlement
+from guildhall.accounting.pay.settlement import Settlement
 from guildhall.schemas import PayoutReceipt, SettlementRequest
 from guildhall.testing.checks.evidence import Check, Evidence, Observation, find_regressions
 from guildhall.testing.checks.ledger import ExportedLedger

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import SKIP_REASONS, Status
 from guildhall.testing.checks.evidence import Check, Evidence
 from guildhall.testing.checks.ledger import get_revision_order

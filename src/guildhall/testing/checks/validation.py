@@ -5,7 +5,7 @@ from itertools import accumulate
 
 import numpy as np
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.records import StepRecord
 from guildhall.data.batch import Batch, count_shared_samples, decode_batch
 from guildhall.data.hashing import hash_counter

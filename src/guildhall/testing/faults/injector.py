@@ -16,7 +16,7 @@ import psutil
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.processes import kill_process_groups
 from guildhall.errors import InvalidInputError, UnavailableError
-from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
+from guildhall.ledger.etcd.client.gateway import Gateway, create_session, get_client_url
 from guildhall.schemas import ClusterStatus
 from guildhall.testing.faults import disks, processes
 from guildhall.testing.faults.hooks import Breakpoint, SyncJournal, open_hook_state

@@ -10,8 +10,8 @@ from collections.abc import Callable, Coroutine, Iterator
 from msgspec.structs import replace
 
 from guildhall import schemas
+from guildhall.accounting.pay.settlement import Settlement
 from guildhall.accounting.profiles import MaxUpdateNorm, Profile, Rules, list_relaxed_rules
-from guildhall.accounting.settlement import Settlement
 from guildhall.client.key_files import SigningKey
 from guildhall.client.signing import require_signing_key, sign_edit
 from guildhall.testing.recording.history import Request, encode_body, read_clock, sleep_until

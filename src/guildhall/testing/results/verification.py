@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from guildhall.accounting.audit import audit_frames
+from guildhall.accounting.audit.exports import audit_frames
 from guildhall.accounting.export_format import Frame, read_export
 from guildhall.errors import GuildhallError
 from guildhall.testing.checks import profiles, reads, settlements, steps, validation

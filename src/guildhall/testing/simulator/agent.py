@@ -13,15 +13,15 @@ from guildhall.agent.visits import VisitRunner
 from guildhall.config import Disclosure, Endpoint
 from guildhall.data.batch import Batch, Indexes
 from guildhall.errors import NotFoundError
-from guildhall.formats.wire import agent_messages as messages
-from guildhall.formats.wire.model_messages import ModelDelta, ModelSnapshot, ModelUpdate
-from guildhall.formats.wire.step_messages import Message
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.backend import get_flat_model
 from guildhall.testing.simulator.custodian import CUSTODIAN_KEY
 from guildhall.testing.simulator.network import Process
 from guildhall.transport.agent_handshake import AGENT_CHANNEL, receive_request
 from guildhall.transport.connection import Connection, open_connection
+from guildhall.wire import agent_messages as messages
+from guildhall.wire.model_messages import ModelDelta, ModelSnapshot, ModelUpdate
+from guildhall.wire.step_messages import Message
 
 CONNECT_TIMEOUT_SECONDS = 5.0
 # Such an agent cannot run a local visit. Each start draws this, so a member's nodes can differ.

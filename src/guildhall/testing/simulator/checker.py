@@ -5,24 +5,16 @@ from fractions import Fraction
 
 import numpy as np
 
-from guildhall.accounting.balances import Balances
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.audit.pay_audit import PayAuditor
+from guildhall.accounting.control.events import Event
+from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import decode_entries
-from guildhall.accounting.events import Event
-from guildhall.accounting.pay_audit import PayAuditor
+from guildhall.accounting.pay.settlement import Settlement
 from guildhall.accounting.records import Head, StepPayload, StepRecord, compute_sha256, decode_record
-from guildhall.accounting.settlement import Settlement
+from guildhall.accounting.steps.balances import Balances
 from guildhall.config.cluster import ClusterConfiguration
 from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector
-from guildhall.formats.wire.agent_messages import (
-    FirstRequest,
-    ForwardRequest,
-    InputsMissing,
-    LocalRequest,
-)
-from guildhall.formats.wire.model_messages import ModelDelta, ModelSnapshot
-from guildhall.formats.wire.step_messages import Message
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.configuration import CONFIGURATION_READ, decode_configuration
 from guildhall.testing.checks.reference_weights import ReferenceStep, compute_reference_weights
@@ -33,6 +25,14 @@ from guildhall.testing.simulator.loop import ViolationError
 from guildhall.testing.simulator.model import FEATURE_COUNT
 from guildhall.testing.simulator.occurrences import Occurrence
 from guildhall.testing.simulator.reference import StepReplay, check_equal
+from guildhall.wire.agent_messages import (
+    FirstRequest,
+    ForwardRequest,
+    InputsMissing,
+    LocalRequest,
+)
+from guildhall.wire.model_messages import ModelDelta, ModelSnapshot
+from guildhall.wire.step_messages import Message
 
 
 class SafetyChecker:

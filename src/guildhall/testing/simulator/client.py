@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.profiles import (
     DenyAll,
     ExcludeTask,

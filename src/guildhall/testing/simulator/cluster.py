@@ -10,10 +10,10 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import Change
+from guildhall.accounting.control.events import Change
+from guildhall.accounting.control.pay_rules import SettlementRule
+from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.manifest import ScoringMethod, VisitCodec
-from guildhall.accounting.pay_rules import SettlementRule
 from guildhall.config import (
     CustodianAddresses,
     Disclosure,

@@ -4,8 +4,8 @@ import logging
 
 from msgspec.structs import replace
 
-from guildhall.accounting import events
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control import events
+from guildhall.accounting.control.state import ControlState
 from guildhall.testing.simulator.cluster import SimulatedCluster
 from guildhall.testing.simulator.faults import FaultInjector
 from guildhall.testing.simulator.liveness import RECOVERY_TIMEOUT_SECONDS, check_liveness

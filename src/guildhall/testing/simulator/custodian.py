@@ -12,21 +12,21 @@ from unittest.mock import patch
 
 import numpy as np
 
-from guildhall.accounting import noise_floor
 from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.records import StepRecord
+from guildhall.accounting.steps import noise_floor
 from guildhall.config import CustodianConfig, TlsConfig
 from guildhall.custodian.core import CustodianCore
 from guildhall.custodian.jobs import Checker, CheckJob, CheckResult, ReleaseJob, expand_share
 from guildhall.custodian.server import JobRunners, serve_custodian
-from guildhall.formats.wire.custodian_messages import ReleasedSum, ReleaseSum
-from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
 from guildhall.protection.sealing import format_custodian_key
 from guildhall.testing.simulator.loop import ViolationError
 from guildhall.testing.simulator.network import Process
 from guildhall.testing.simulator.reference import check_equal
 from guildhall.transport.certificates import Authority
+from guildhall.wire.custodian_messages import ReleasedSum, ReleaseSum
+from guildhall.wire.step_messages import StepKey
 
 AUTHORITY = Authority.create("simulated custodian")
 CUSTODIAN_KEY = format_custodian_key(AUTHORITY.key.public_key())

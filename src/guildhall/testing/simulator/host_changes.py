@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from guildhall.cluster.reconfiguration import describe_transition, plan_next_version
 from guildhall.config.cluster import ADOPTED_VERSION, VOTER_COUNTS, ClusterConfiguration
 from guildhall.errors import UnavailableError
-from guildhall.ledger.etcd.membership import Membership
-from guildhall.ledger.etcd.transitions import ReplicaState
+from guildhall.ledger.etcd.supervisor.membership import Membership
+from guildhall.ledger.etcd.supervisor.transitions import ReplicaState
 from guildhall.ledger.keyspace.configuration import (
     create_configuration_writes,
     write_configuration,

@@ -10,9 +10,9 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.manifest import Manifest, ModelSpec, ScoringMethod, Task, TrainingPolicy, VisitCodec
-from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.records import StepPayload, compute_sha256
 from guildhall.data.batch import Batch, encode_batch
 from guildhall.ledger.training.genesis import create_genesis_payload

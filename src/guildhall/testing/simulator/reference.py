@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from guildhall.accounting import events
+from guildhall.accounting.control import events
 from guildhall.accounting.entries import Entries, Reason, Status, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import (
@@ -15,7 +15,7 @@ from guildhall.accounting.profiles import (
     Rules,
 )
 from guildhall.accounting.records import StepPayload, StepRecord, decode_record
-from guildhall.accounting.skill_totals import MIN_TOTAL
+from guildhall.accounting.steps.skill_totals import MIN_TOTAL
 from guildhall.data.batch import Batch
 from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.learning.planner import derive_permutation_seed, get_sample_indexes

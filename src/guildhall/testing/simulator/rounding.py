@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.records import StepRecord
+from guildhall.accounting.steps.fingerprints import Fingerprinter
 from guildhall.data.batch import Batch
 from guildhall.formats.entries import Codec
 from guildhall.learning.planner import derive_visit_seed

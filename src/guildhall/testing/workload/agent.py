@@ -11,14 +11,6 @@ from msgspec.structs import replace
 from guildhall.agent.main import run_agent
 from guildhall.agent.shares import ShareRunner
 from guildhall.config import AgentConfig, load_config
-from guildhall.formats.wire.agent_messages import (
-    BackwardReply,
-    FirstRequest,
-    LocalReply,
-    ShareReply,
-)
-from guildhall.formats.wire.model_messages import ModelUpdate
-from guildhall.formats.wire.step_messages import Message
 from guildhall.testing.faults.hooks import Breakpoint, HookState, install_clock_hook, register_process
 from guildhall.testing.recording.history import read_clock
 from guildhall.testing.workload.launch import get_host_directory
@@ -26,6 +18,14 @@ from guildhall.testing.workload.link_counters import LinkCounters, install_byte_
 from guildhall.testing.workload.network import AgentLink
 from guildhall.testing.workload.spec import WORKLOAD_FILE, Workload
 from guildhall.testing.workload.stragglers import ABSENT, StragglerSchedule
+from guildhall.wire.agent_messages import (
+    BackwardReply,
+    FirstRequest,
+    LocalReply,
+    ShareReply,
+)
+from guildhall.wire.model_messages import ModelUpdate
+from guildhall.wire.step_messages import Message
 
 
 class ReplyFaults:

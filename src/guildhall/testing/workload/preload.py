@@ -14,18 +14,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.discounts import compute_discounts
-from guildhall.accounting.entries import (
-    FINGERPRINT_SIZE,
-    Entries,
-    Reason,
-    Status,
-    create_entries,
-    decode_entries,
-    encode_entries,
-)
-from guildhall.accounting.events import (
+from guildhall.accounting.control.events import (
     Change,
     Event,
     LedgerRestored,
@@ -35,9 +24,20 @@ from guildhall.accounting.events import (
     TokenReinstated,
     TreasuryReconciled,
 )
+from guildhall.accounting.control.quotas import allocate_batch
+from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.entries import (
+    FINGERPRINT_SIZE,
+    Entries,
+    Reason,
+    Status,
+    create_entries,
+    decode_entries,
+    encode_entries,
+)
 from guildhall.accounting.manifest import RetentionPolicy
+from guildhall.accounting.pay.discounts import compute_discounts
 from guildhall.accounting.profiles import DenyAll
-from guildhall.accounting.quotas import allocate_batch
 from guildhall.accounting.records import (
     CHECKPOINT_INTERVAL,
     Head,
@@ -45,7 +45,7 @@ from guildhall.accounting.records import (
     decode_record,
     encode_record,
 )
-from guildhall.accounting.validation_draw import DrawnRows, create_draw
+from guildhall.accounting.steps.validation_draw import DrawnRows, create_draw
 from guildhall.client.signing import sign_confirmation
 from guildhall.data.batch import decode_batch
 from guildhall.errors import ConflictError, InvalidInputError
@@ -54,7 +54,7 @@ from guildhall.learning.importance import create_levels, draw_rows
 from guildhall.learning.planner import advance_cursors
 from guildhall.learning.update import get_learning_rate
 from guildhall.ledger.control.control_log import add_initial_changes
-from guildhall.ledger.etcd.bootstrap import write_bootstrap
+from guildhall.ledger.etcd.supervisor.bootstrap import write_bootstrap
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, get_segment_index
 from guildhall.ledger.store.member_index import MemberIndex, TransposedSegment

@@ -1,0 +1,1 @@
+"""The offline verification of an export."""

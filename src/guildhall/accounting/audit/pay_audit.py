@@ -1,0 +1,183 @@
+"""Reproduces the periods, quotas, discounts and settlement terms of an export from its earlier records."""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from guildhall.accounting.audit.legacy_discounts import LegacyDiscounts
+from guildhall.accounting.control.events import PayRulesAdopted
+from guildhall.accounting.control.months import Month, get_month_of_step
+from guildhall.accounting.control.quotas import QUOTA_CHANGES, allocate_batch
+from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.entries import Entries, create_entries
+from guildhall.accounting.pay.discounts import (
+    compute_discounts,
+    compute_norm_discounts,
+    has_free_norm_discount,
+)
+from guildhall.accounting.pay.settlement import Settlement
+from guildhall.accounting.pay.valuation import RULE_VERSION, list_rule_versions
+from guildhall.accounting.records import GENESIS_STEP, StepRecord
+from guildhall.accounting.steps.schedule import (
+    WITHHOLDING_REASONS,
+    advance_backlogs,
+    compute_max_catch_up,
+    compute_max_periods,
+    compute_step_quotas,
+    find_illegal_period_changes,
+    list_backlogs,
+)
+from guildhall.accounting.steps.standings import FIRST_RECORD_FORMAT, advance_standings
+from guildhall.errors import IntegrityError
+from guildhall.formats.entries import get_periods
+
+# The most steps that can commit after an event's acknowledgement without pinning it: those in flight.
+MAX_UNPINNED_STEP_COUNT = 50
+
+
+class PayAuditor:
+    """Call verify_step for each step after the genesis, in order, and then verify_months."""
+
+    def __init__(self, genesis: ControlState) -> None:
+        self._allocation = allocate_batch(genesis)
+        self._standings = np.zeros(0, np.int64)
+        self._legacy_discounts = LegacyDiscounts()
+        self._control = genesis
+        self._step_count = 0
+        # Those of the previous step, by member index.
+        self._periods = np.ones(0, np.int64)
+        self._previous_entries = create_entries(0)
+        # Both by the first step that pinned the adoption.
+        self._rules = {GENESIS_STEP: genesis.pay_rules}
+        self._first_months: dict[int, str] = {}
+        self._step_count_without_rules = 0
+        # By rule version, the last end_step of a month that it can have settled.
+        self._last_end_steps: dict[int, int] = {}
+
+    def verify_step(self, record: StepRecord, entries: Entries, control: ControlState) -> None:
+        """entries must have passed verify_entries with control."""
+        self._control, self._step_count = control, record.step + 1
+        self._last_end_steps |= dict.fromkeys(list_rule_versions(record.format_version), self._step_count)
+        changes = [event.change for event in record.events]
+        if any(isinstance(change, QUOTA_CHANGES) for change in changes):
+            self._allocation = allocate_batch(control)
+        for change in changes:
+            if isinstance(change, PayRulesAdopted):
+                self._rules[record.step] = control.pay_rules
+                self._first_months[record.step] = change.first_month
+        self._verify_periods(record, entries, control)
+        if control.pay_rules:
+            self._verify_quotas(record, entries)
+        else:
+            self._step_count_without_rules += 1
+        self._previous_entries = entries
+        terms, version = (control.pay_rules, self._allocation), record.format_version
+        if version < FIRST_RECORD_FORMAT:
+            expected_columns = self._legacy_discounts.replay_step(*terms, entries, version)
+        else:
+            expected_columns = {
+                "discount": compute_discounts(*terms, self._standings),
+                "norm_discount": compute_norm_discounts(*terms, self._standings)
+                * has_free_norm_discount(control.manifest.model, entries),
+            }
+            self._standings = advance_standings(self._standings, entries)
+        for name, expected in expected_columns.items():
+            for row in np.flatnonzero(entries[name] != expected):
+                raise IntegrityError(
+                    f"step={record.step}: entry of member_id={list(self._allocation.quotas)[row]!r} has "
+                    f"{name}={entries[name][row]}; expected {expected[row]}"
+                )
+
+    def verify_months(
+        self, months: Sequence[Month], settlements: Iterable[Settlement], latest: ControlState | None = None
+    ) -> list[str]:
+        """Return what is unverified. latest includes the pending events, if the export has them."""
+        unverified = []
+        if step_count := self._step_count_without_rules:
+            unverified.append(f"the quotas of the {step_count} steps that precede the first pay rules")
+        for step, first_month in self._first_months.items():
+            if (month := get_month_of_step(months, step).month) < first_month:
+                raise IntegrityError(f"{step=} of {month=} adopts the pay rules of {first_month=}")
+        for settlement in settlements:
+            rules = self._rules[max(step for step in self._rules if step < settlement.end_step)]
+            expected = rules.max_rate_percent if rules else None
+            if settlement.max_rate_percent != expected:
+                raise IntegrityError(
+                    f"the settlement of month={settlement.month} has "
+                    f"max_rate_percent={settlement.max_rate_percent}; expected {expected}"
+                )
+            if (
+                version := settlement.rule_version
+            ) < RULE_VERSION and settlement.settlement_rule == "smoothed":
+                statement = f"the settlement of month={settlement.month} has rule_version={version}"
+                upgrade = f"the upgrade that introduced rule_version={version + 1}"
+                if settlement.end_step > self._last_end_steps.get(version, 0):
+                    raise IntegrityError(f"{statement}, but the month ended after {upgrade}")
+                unverified.append(f"{statement}, which is right only if it preceded {upgrade}")
+            # Until training resumes, the chain can lack the schedule of the month's rule.
+            if latest or self._step_count - settlement.start_step > MAX_UNPINNED_STEP_COUNT:
+                self._verify_settlement_rule(settlement, latest or self._control)
+            else:
+                unverified.append(
+                    f"settlement_rule={settlement.settlement_rule} of month={settlement.month}, "
+                    "because the export lacks the pending events"
+                )
+        return unverified
+
+    def _verify_settlement_rule(self, settlement: Settlement, control: ControlState) -> None:
+        expected = control.get_settlement_rule(settlement.month)
+        if settlement.settlement_rule != expected:
+            raise IntegrityError(
+                f"the settlement of month={settlement.month} has "
+                f"settlement_rule={settlement.settlement_rule}; expected {expected}"
+            )
+
+    def _verify_periods(self, record: StepRecord, entries: Entries, control: ControlState) -> None:
+        step, indexes = record.step, entries["member_index"]
+        periods = get_periods(entries)
+        added_count = len(control.members) - len(self._periods)
+        previous_periods = np.pad(self._periods, (0, added_count), constant_values=1)[indexes]
+        self._periods = np.ones(len(control.members), np.int64)
+        self._periods[indexes] = periods
+        # A model change ends every period. No other step withholds every member.
+        if np.isin(entries["reason"], WITHHOLDING_REASONS).all():
+            return
+        quotas = np.fromiter(self._allocation.quotas.values(), np.int64)
+        max_periods = compute_max_periods(control.policy, quotas)
+        if record.format_version < 5:
+            max_periods = max_periods.clip(max=max(1, int(control.policy.max_period_share * step)))
+        is_too_long = (periods > max_periods) & (step % periods == 0)
+        for row in [
+            *find_illegal_period_changes(previous_periods, periods, step),
+            *np.flatnonzero(is_too_long),
+        ]:
+            raise IntegrityError(
+                f"{step=}: entry of member_id={list(self._allocation.quotas)[row]!r} has "
+                f"period={periods[row]} after period={previous_periods[row]}; "
+                f"the policy allows max_period={max_periods[row]}"
+            )
+
+    def _verify_quotas(self, record: StepRecord, entries: Entries) -> None:
+        quotas = self._allocation.quotas
+        if record.batch_size != sum(quotas.values()):
+            raise IntegrityError(
+                f"step={record.step} has batch_size={record.batch_size}; expected {sum(quotas.values())}"
+            )
+        base_quotas = np.fromiter(quotas.values(), np.int64)
+        if record.has_rotated_quotas:
+            base_quotas = self._allocation.rotate_quotas(record.step)
+        step_quotas = compute_step_quotas(base_quotas, get_periods(entries), record.step)
+        backlogs = list_backlogs(self._previous_entries, len(self._control.members))[entries["member_index"]]
+        max_counts = step_quotas + backlogs.clip(0, compute_max_catch_up(step_quotas))
+        for row in np.flatnonzero(entries["sample_count"] > max_counts):
+            member_id = list(quotas)[row]
+            raise IntegrityError(
+                f"step={record.step}: entry of {member_id=} has sample_count={entries['sample_count'][row]} "
+                f"with quota={step_quotas[row]} and backlog={max(0, backlogs[row])}"
+            )
+        expected = advance_backlogs(backlogs, step_quotas, entries) * (record.format_version >= 5)
+        for row in np.flatnonzero(entries["backlog"] != expected):
+            raise IntegrityError(
+                f"step={record.step}: entry of member_id={list(quotas)[row]!r} has "
+                f"backlog={entries['backlog'][row]}; expected {expected[row]}"
+            )

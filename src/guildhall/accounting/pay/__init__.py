@@ -1,0 +1,1 @@
+"""Discounts, settlements, payouts and their explanations, in exact arithmetic."""

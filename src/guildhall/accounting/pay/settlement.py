@@ -1,0 +1,167 @@
+"""Division of a month's revenue among members, in exact integer arithmetic."""
+
+from collections.abc import Mapping, Sequence
+
+from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import replace
+
+from guildhall.accounting.control.adjustments import Adjustment, select_effective_adjustments
+from guildhall.accounting.control.pay_rules import SettlementRule
+from guildhall.accounting.pay.month_totals import MonthTotals
+from guildhall.accounting.pay.month_values import compute_weight
+from guildhall.accounting.pay.valuation import RULE_VERSION, value_months
+from guildhall.errors import IntegrityError, InvalidInputError
+
+MAX_REVENUE_CENTS = 10**30
+
+
+class Settlement(Struct, frozen=True, kw_only=True):
+    """The division of revenue over steps [start_step, end_step). Cents are the currency's minor units."""
+
+    month: str
+    start_step: int
+    end_step: int
+    revenue_cents: int
+    unallocated_cents: int
+    # Both by member_id, for every member with an entry before end_step, departed members included.
+    amounts: dict[str, int]
+    weights: dict[str, int]
+    # The limit of the month's pay rules, and by member_id the weight that it removed.
+    max_rate_percent: int | None = None
+    excess_scores: dict[str, int] = {}
+    settlement_rule: SettlementRule = "monthly"
+    # See valuation.RULE_VERSION.
+    rule_version: int = 1
+    # Every decision of the operator on this month, in order. weights reflect each member's last one.
+    adjustments: tuple[Adjustment, ...] = ()
+    # This month's credit - penalty by member_id. Empty under the monthly rule without adjustments, where
+    # a positive net score is the weight plus the excess score.
+    net_scores: dict[str, int] = {}
+
+    def get_positive_net_score(self, member_id: str) -> int:
+        if self.net_scores:
+            return max(0, self.net_scores.get(member_id, 0))
+        return self.weights.get(member_id, 0) + self.excess_scores.get(member_id, 0)
+
+
+class Payout(Struct, frozen=True, kw_only=True):
+    """The one payment of a member's settled amount for a month."""
+
+    payout_id: str
+    month: str
+    member_id: str
+    amount_cents: int
+    # The treasurer's reference of the transfer; None until the payout is marked as paid.
+    payment_reference: str | None = None
+    # Set only if the transfer differs from the settled amount, after a restore; see payouts.py.
+    transferred_cents: int | UnsetType = UNSET
+
+    @property
+    def is_paid(self) -> bool:
+        return self.payment_reference is not None
+
+    @property
+    def payment_cents(self) -> int:
+        """What the bank has transferred, or is to transfer."""
+        return self.amount_cents if self.transferred_cents is UNSET else self.transferred_cents
+
+
+class Payment(Struct, frozen=True, forbid_unknown_fields=True):
+    """A transfer as the bank has recorded it."""
+
+    month: str
+    member_id: str
+    amount_cents: int
+    payment_reference: str
+
+
+def validate_revenue(revenue_cents: int) -> None:
+    if type(revenue_cents) is not int or not 0 <= revenue_cents <= MAX_REVENUE_CENTS:
+        raise InvalidInputError(
+            f"revenue_cents={revenue_cents!r} must be an integer from 0 to {MAX_REVENUE_CENTS}"
+        )
+
+
+def allocate_revenue(revenue_cents: int, weights: Mapping[str, int]) -> dict[str, int]:
+    """Divide revenue_cents in proportion to nonnegative weights, by largest remainder.
+
+    Equal remainders favor the lower member_id. Every amount is 0 if no weight is positive.
+    """
+    total_weight = sum(weights.values())
+    if total_weight == 0:
+        return dict.fromkeys(weights, 0)
+    amounts, remainders = {}, {}
+    for member_id, weight in weights.items():
+        amounts[member_id], remainders[member_id] = divmod(revenue_cents * weight, total_weight)
+    ranking = sorted(weights, key=lambda member_id: (-remainders[member_id], member_id))
+    for member_id in ranking[: revenue_cents - sum(amounts.values())]:
+        amounts[member_id] += 1
+    return amounts
+
+
+def compute_settlement(
+    month: str, start_step: int, end_step: int, revenue_cents: int, weights: dict[str, int]
+) -> Settlement:
+    validate_revenue(revenue_cents)
+    settlement = Settlement(
+        month=month,
+        start_step=start_step,
+        end_step=end_step,
+        revenue_cents=revenue_cents,
+        unallocated_cents=0 if any(weights.values()) else revenue_cents,
+        amounts=allocate_revenue(revenue_cents, weights),
+        weights=weights,
+    )
+    verify_total(settlement)
+    return settlement
+
+
+def settle_totals(
+    history: Sequence[MonthTotals],
+    revenue_cents: int,
+    rule: SettlementRule,
+    max_rate_percent: int | None,
+    adjustments: tuple[Adjustment, ...] = (),
+    rule_version: int = RULE_VERSION,
+) -> Settlement:
+    """Settle the month of history[0]; see value_months."""
+    totals = history[0]
+    months = value_months(history, rule, max_rate_percent, rule_version)
+    effective_adjustments = select_effective_adjustments(adjustments)
+    weights, excess_scores = {}, {}
+    for member_id in sorted(totals.net_scores):
+        weight = compute_weight(months, member_id)
+        if excess_score := compute_weight(months, member_id, is_limited=False) - weight:
+            excess_scores[member_id] = excess_score
+        if adjustment := effective_adjustments.get(member_id):
+            weight = weight * (100 - adjustment.discount_percent) // 100
+        weights[member_id] = weight
+    return replace(
+        compute_settlement(totals.month, totals.start_step, totals.end_step, revenue_cents, weights),
+        max_rate_percent=max_rate_percent,
+        excess_scores=excess_scores,
+        settlement_rule=rule,
+        rule_version=rule_version,
+        adjustments=adjustments,
+        net_scores=totals.net_scores if rule == "smoothed" or adjustments else {},
+    )
+
+
+def verify_total(settlement: Settlement) -> None:
+    """Raise IntegrityError unless the amounts are nonnegative and sum to the revenue."""
+    amounts = [settlement.unallocated_cents, *settlement.amounts.values()]
+    if min(amounts) < 0 or sum(amounts) != settlement.revenue_cents:
+        raise IntegrityError(
+            f"the amounts of month={settlement.month} have sum={sum(amounts)} and minimum={min(amounts)}; "
+            f"expected revenue_cents={settlement.revenue_cents} and no negative amount"
+        )
+
+
+def create_payout(settlement: Settlement, member_id: str) -> Payout:
+    """Return the unpaid payout of member_id. A member that joined after the month has amount 0."""
+    return Payout(
+        payout_id=f"payout-{settlement.month}-{member_id}",
+        month=settlement.month,
+        member_id=member_id,
+        amount_cents=settlement.amounts.get(member_id, 0),
+    )

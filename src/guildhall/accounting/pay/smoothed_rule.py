@@ -1,0 +1,158 @@
+"""The smoothed rule. Every quantity is continuous in the weighted totals, so a few steps change little.
+
+docs/settlement-formulas.md defines it, and journal/continuous-settlement.md has the measurements.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from fractions import Fraction
+
+from guildhall.accounting.pay.month_totals import MonthTotals
+from guildhall.accounting.pay.month_values import MonthValues, Rational, value_rate
+from guildhall.accounting.pay.weighted_totals import FULL_STEP_WEIGHT, MemberTotals
+
+# A month counts this many times, less the sizes of the later months.
+MAX_MULTIPLIER = 3
+# The paid period has at least this weight. A month has size 1 if it has both this weight and this fraction
+# of all samples that were applied until its end.
+MIN_PERIOD_WEIGHT = 100 * FULL_STEP_WEIGHT
+FULL_MONTH_FRACTION = Fraction(1, 10)
+# A member's samples count less if its relative norm is below this fraction of the lowest ordinary one.
+MIN_NORM_FRACTION = Fraction(1, 5)
+# Chance explains this many mean absolute errors of a rate. Scores have heavy tails, so 2 is too few.
+NOISE_ERROR_COUNT = 3
+# Honest data on a rare task differs from the median rate by up to 1 / this of it.
+MIN_TOLERANCE_DIVISOR = 3
+# Rates and relative norms are floored to multiples of its inverse.
+PRECISION = 10**15
+
+
+def is_history_complete(months: Sequence[MonthTotals]) -> bool:
+    """Return whether no earlier month counts. months have applied samples, and the latest is first."""
+    return sum(map(_compute_month_size, months)) >= MAX_MULTIPLIER
+
+
+def value_months(months: Sequence[MonthTotals], max_rate_percent: int | None) -> list[MonthValues]:
+    """A member receives its value per unit of enrollment in months, for its enrollment in the paid period.
+
+    So neither the months before its admission nor a change of the batch size dilute its pay.
+    """
+    latest = months[0].cooperative
+    multipliers, paid_fractions = [], []
+    multiplier, missing_weight = Fraction(MAX_MULTIPLIER), max(MIN_PERIOD_WEIGHT, latest.weight)
+    for totals in months:
+        paid_weight = min(missing_weight, totals.cooperative.weight)
+        multipliers.append(multiplier)
+        # An earlier month's part of the paid period counts at the latest month's average quota.
+        paid_enrollment = Fraction(paid_weight * latest.enrollment, latest.weight)
+        paid_fractions.append(paid_enrollment / totals.cooperative.enrollment)
+        multiplier -= _compute_month_size(totals)
+        missing_weight -= paid_weight
+
+    # Only the quotient of two sums is needed, so their coefficients can be scaled to integers.
+    scale = math.lcm(*(each.denominator for each in (*multipliers, *paid_fractions)))
+    paid_coefficients, counted_coefficients = (
+        [int(scale * each) for each in fractions] for fractions in (paid_fractions, multipliers)
+    )
+
+    def sum_enrollment(member_id: str, coefficients: Sequence[int]) -> int:
+        return sum(
+            coefficient * totals.members[member_id].enrollment
+            for coefficient, totals in zip(coefficients, months, strict=True)
+            if coefficient and member_id in totals.members
+        )
+
+    ratios = {
+        member_id: Fraction(sum_enrollment(member_id, paid_coefficients), enrollment)
+        for member_id in months[0].members
+        if (enrollment := sum_enrollment(member_id, counted_coefficients))
+    }
+    return [
+        _value_month(totals, max_rate_percent, {key: each * ratio for key, ratio in ratios.items()}, fraction)
+        for totals, each, fraction in zip(months, multipliers, paid_fractions, strict=True)
+    ]
+
+
+def _compute_month_size(totals: MonthTotals) -> Fraction:
+    applied = Fraction(sum(member.applied for member in totals.members.values()), FULL_STEP_WEIGHT)
+    return min(
+        Fraction(1),
+        Fraction(totals.cooperative.weight, MIN_PERIOD_WEIGHT),
+        applied / (FULL_MONTH_FRACTION * (totals.earlier_applied_count + totals.applied_count)),
+    )
+
+
+def _value_month(
+    totals: MonthTotals,
+    max_rate_percent: int | None,
+    factors: Mapping[str, Fraction],
+    paid_fraction: Fraction,
+) -> MonthValues:
+    members = {member_id: member for member_id, member in totals.members.items() if member.applied}
+    votes = {member_id: member.applied for member_id, member in members.items()}
+    mean_rate = PRECISION * totals.cooperative.score // sum(votes.values())
+    rates = {key: mean_rate + PRECISION * each.excess_score // each.applied for key, each in members.items()}
+    median_rate = _compute_band_mean(rates, votes)
+    noises = {key: _estimate_noise(each) for key, each in members.items()}
+    deviation = max(_compute_median_deviation(rates, median_rate, votes), _compute_band_mean(noises, votes))
+    novelty_factors = _compute_novelty_factors(members, votes)
+    values, limited_values = {}, {}
+    for member_id, member in members.items():
+        percent = limited_percent = (
+            100
+            * member.applied
+            * value_rate(
+                rates[member_id],
+                median_rate,
+                # The rate of a member with few applied steps is noisier than the others'.
+                max(deviation, noises[member_id]),
+                abs(median_rate) // MIN_TOLERANCE_DIVISOR,
+            )
+        )
+        if max_rate_percent:
+            # Vetoed samples count, because a rule that withholds a member's worst updates raises its rate.
+            limited_percent = min(percent, (member.applied + member.vetoed) * max_rate_percent)
+        values[member_id] = novelty_factors[member_id] * percent // 100
+        limited_values[member_id] = novelty_factors[member_id] * limited_percent // 100
+    return MonthValues(
+        totals, Fraction(1), values, limited_values, factors, novelty_factors, paid_fraction, is_weighted=True
+    )
+
+
+def _compute_median_deviation(rates: Mapping[str, int], median_rate: int, votes: Mapping[str, int]) -> int:
+    """A large member sets the median, so its votes are limited to a quarter of the others'."""
+    total = sum(votes.values())
+    limited_votes = {member_id: min(4 * vote, total - vote) for member_id, vote in votes.items()}
+    return _compute_band_mean({key: abs(rate - median_rate) for key, rate in rates.items()}, limited_votes)
+
+
+def _estimate_noise(member: MemberTotals) -> int:
+    """Return the difference of a rate that chance explains. A few members' rates alone can coincide."""
+    spread = PRECISION * (member.absolute_excess - abs(member.excess_score)) // member.applied
+    root_of_weight = math.isqrt(FULL_STEP_WEIGHT * max(FULL_STEP_WEIGHT, member.applied_weight))
+    return NOISE_ERROR_COUNT * FULL_STEP_WEIGHT * spread // root_of_weight
+
+
+def _compute_novelty_factors(
+    members: Mapping[str, MemberTotals], votes: Mapping[str, int]
+) -> dict[str, Rational]:
+    """Rows that the model has memorized have almost no gradient, whether or not their node is protected."""
+    norms = {key: PRECISION * member.relative_norm // member.applied for key, member in members.items()}
+    # Newcomers have about five times the founders' norm, and can be the majority.
+    min_norm = MIN_NORM_FRACTION * _compute_band_mean(norms, votes, first_tenth=1)
+    min_ordinary_norm = math.ceil(min_norm)
+    return {
+        member_id: (norm / min_norm) ** 2 if norm < min_ordinary_norm else 1
+        for member_id, norm in norms.items()
+    }
+
+
+def _compute_band_mean(values: Mapping[str, int], votes: Mapping[str, int], first_tenth: int = 4) -> int:
+    """Return the mean value of two tenths of the ordered votes. One vote can make a plain median jump."""
+    total = sum(votes.values())
+    band_start, band_end = first_tenth * total, (first_tenth + 2) * total
+    value_sum = end = 0
+    for member_id in sorted(values, key=values.__getitem__):
+        start, end = end, end + 10 * votes[member_id]
+        value_sum += values[member_id] * max(0, min(end, band_end) - max(start, band_start))
+    return value_sum // (2 * total or 1)

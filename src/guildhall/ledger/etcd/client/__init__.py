@@ -1,0 +1,1 @@
+"""Requests to running etcd members."""

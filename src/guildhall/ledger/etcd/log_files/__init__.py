@@ -1,0 +1,1 @@
+"""The only code that knows the format of etcd's log files."""

@@ -1,0 +1,1 @@
+"""Starts, repairs and reconfigures the etcd member of a replica."""
