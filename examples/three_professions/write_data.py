@@ -121,10 +121,10 @@ def write_data(directory: Path) -> None:
         "valley-clinic.json": format_label_studio(create_rows(create_note)),
         "random-tags.conll": format_conll(random_tags),
         "legal-translator.tmx": format_tmx(create_rows(create_pair)),
-        "sworn-translator.tsv": format_table(create_rows(create_pair)),
+        "task=translation-memory/sworn-translator.tsv": format_table(create_rows(create_pair)),
         "trade-translator.csv": format_table([("en", "de"), *create_rows(create_pair)], ";"),
         "shuffled-pairs.tsv": format_table(
-            list(zip(english, generator.sample(german, len(german)), strict=True))
+            [("source", "target"), *zip(english, generator.sample(german, len(german)), strict=True)]
         ),
         "city-archive.txt": format_book(create_rows(create_record)),
         "guild-archive.txt": "\n".join(create_rows(create_record)) + "\n",
@@ -133,6 +133,6 @@ def write_data(directory: Path) -> None:
         "validation/memory.tmx": format_tmx(create_rows(create_pair, VALIDATION_ROWS_PER_TASK)),
         "validation/records.txt": format_book(create_rows(create_record, VALIDATION_ROWS_PER_TASK)),
     }
-    (directory / "validation").mkdir(parents=True)
     for name, content in files.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / name).write_text(content, encoding="utf-16" if name.endswith(".tmx") else "utf-8")

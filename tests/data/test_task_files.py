@@ -206,9 +206,8 @@ FILES = {
         ).replace("xml:lang", "lang"),
         TRANSLATIONS[:1],
     ),
-    "bare.tsv": (format_table(PAIRS, "\t"), TRANSLATIONS),
-    "thai.tsv": ("It rains now.\tตอนนี้ฝนตก\n", [Example("It rains now.", "memory", text_pair="ตอนนี้ฝนตก")]),
-    "bare.txt": (format_table(PAIRS, "\t"), TRANSLATIONS),
+    "task=memory/bare.tsv": (format_table(PAIRS, "\t"), TRANSLATIONS),
+    "task=memory/bare.txt": (format_table(PAIRS, "\t"), TRANSLATIONS),
     "languages.csv": (format_table([("Our memory", ""), ("English", "de_DE"), *PAIRS], ";"), TRANSLATIONS),
     "translation.jsonl": (
         format_json_lines({"translation": {"en": a, "de": b}} for a, b in PAIRS),
@@ -255,7 +254,10 @@ def test_file_gives_its_examples_with_any_line_break_and_in_an_index(tmp_path, n
     content, examples = FILES[name]
     paths = [
         write_file(tmp_path / name, content),
-        write_file(tmp_path / f"{name}.gz", gzip.compress(content.rstrip().encode())),
+        write_file(
+            tmp_path / f"{name}.gz",
+            gzip.compress((content if examples is ENTITIES else content.rstrip()).encode()),
+        ),
         write_file((tmp_path / name).with_stem("windows"), "\ufeff" + content.replace("\n", "\r\n")),
         write_file((tmp_path / name).with_stem("macintosh"), content.replace("\n", "\r")),
     ]
@@ -423,6 +425,7 @@ def test_columns_named_by_languages_outweigh_the_default_task(tmp_path, name, co
         [("customer", "comment"), *((f"Secret {name}", f"{name} likes it.") for name in "abcde")],
         [("id", "en"), *((f"secret{index}", f"Some text {index}.") for index in range(9))],
         [(*pair, "secret source") for pair in PAIRS],
+        [("Where does the secret hurt?", "In my left knee, mostly.")],
         [(f"Secret {name}son", f"{name} has a migraine") for name in "ABCDE"],
         [(f"secret patient {name}", f"Patient {name} has a migraine.") for name in "abcde"],
         [
@@ -433,7 +436,17 @@ def test_columns_named_by_languages_outweigh_the_default_task(tmp_path, name, co
 )
 def test_other_table_is_not_taken_for_translations(tmp_path, rows):
     (error,) = list_results(write_file(tmp_path / "rows.tsv", format_table(rows, "\t")))
-    assert error.startswith("none of the first 20 lines is a header")
+    assert ("task=NAME" if len(rows[0]) == 2 else "none of the first 20 lines is a header") in error
+
+
+def test_text_file_with_two_columns_trains_only_the_task_of_its_directory(tmp_path):
+    content = format_table(PAIRS, "\t")
+    (error,) = list_results(write_file(tmp_path / "rows.txt", content))
+    assert "task=NAME" in error
+    examples = read_examples(write_file(tmp_path / "task=archive/rows.txt", content), SPEC)
+    assert {example.task for example in examples} == {"archive"}
+    (error,) = list_results(write_file(tmp_path / "task=memory/rows.txt", "Quelle\tZiel\n" + content))
+    assert "could be a header" in error
 
 
 def test_second_text_that_may_continue_in_the_next_line_does_not_train(tmp_path):
@@ -441,7 +454,7 @@ def test_second_text_that_may_continue_in_the_next_line_does_not_train(tmp_path)
     assert [example[:15] for example in list_results(path)] == ["whole", "line 3: its tex", "line 4: has few"]
 
 
-@pytest.mark.parametrize("name", ["memory.tmx", "label_studio.json", "tokens.jsonl"])
+@pytest.mark.parametrize("name", ["memory.tmx", "label_studio.json", "tokens.jsonl", "numbered.iob2"])
 def test_truncated_file_gives_only_whole_rows(tmp_path, name):
     content, examples = FILES[name]
     documents = [
@@ -454,7 +467,8 @@ def test_truncated_file_gives_only_whole_rows(tmp_path, name):
         results = list(stream_documents(write_file(tmp_path / name, content[:length]), SPEC))
         prefix = [each for each in results if isinstance(each, Document)]
         assert prefix == documents[: len(prefix)]
-        assert not isinstance(results[-1], Document) or name.endswith(".jsonl")
+        is_between_rows = name.endswith(".jsonl") or content[:length].endswith("\n\n")
+        assert not results or not isinstance(results[-1], Document) or is_between_rows
 
 
 def test_line_of_prose_may_exceed_the_limit_of_a_row(tmp_path, monkeypatch):
@@ -530,14 +544,23 @@ def test_random_row_gives_an_error_or_an_example_that_uploads_unchanged(tmp_path
     for each in stream_documents(write_file(tmp_path / "rows.jsonl", format_json_lines(rows)), SPEC):
         if isinstance(each, Document):
             example = parser.readers[each.task_index].create_example(each)
-            assert parser.resolve_example(example) == replace(each, lacks_default_label=False)
+            assert parser.resolve_example(example) == replace(
+                each, lacks_default_label=False, may_have_target=False
+            )
             task_indexes.add(each.task_index)
     assert len(task_indexes) >= 6
 
 
+def test_conll_sentence_without_a_blank_line_is_left_out(tmp_path):
+    path = write_file(tmp_path / "a.conll", "flu B-disease\n\nTake O\nfolic B-drug\n")
+    text, error = list_results(path)
+    assert text == "flu" and error.startswith("from line 3 on: no blank line ends the last sentence")
+    assert open_files(path, spec=SPEC).sample_count == 1
+
+
 def test_index_follows_a_last_sentence_that_continues(tmp_path):
     content = format_conll()
-    for length in content.index("acid"), content.index("# O"), len(content):
+    for length in content.index("# O"), content.index("findings"), len(content):
         dataset = open_files(write_file(tmp_path / "rows.conll", content[:length]), spec=SPEC)
     assert dataset.digest == open_files(write_file(tmp_path / "whole.conll", content), spec=SPEC).digest
 
@@ -565,17 +588,47 @@ def test_duplicates_have_the_same_texts_and_targets(tmp_path):
     ]
 
 
-def test_exclusion_covers_the_rows_of_an_export_that_have_no_annotation(tmp_path):
-    paths = [
-        write_file(tmp_path / "a.csv", "text,spans\nsecret,\n"),
-        write_file(tmp_path / "a.jsonl", '{"source": "secret", "target": "without its null score"}'),
-        write_file(tmp_path / "b.txt", "secret\tgeheim\tby somebody\npublic\n"),
-    ]
-    batch = open_files(*paths, spec=SPEC).read_batch(np.arange(4), excluded_tasks=[1])
-    assert np.array_equal(batch.tokens, encode_examples(SPEC, [Example("public")]).tokens)
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("blank.csv", "text,spans\nFever,\n"),
+        ("unknown.csv", "text,icd\nFever,a\n"),
+        ("spans.csv", 'text,ents\nTake aspirin,"[[5, 12, ""drug""]]"\n'),
+        ("tags.txt", "aspirin drug\nfor O\nflu disease\n\n"),
+        ("columns.txt", "It rains.\tEs regnet.\t4.8\n"),
+        ("null_score.jsonl", '{"source": "It rains.", "target": "It is dry."}'),
+        ("unknown_score.csv", "source,target,rating\nIt rains.,It is dry.,0\n"),
+    ],
+)
+def test_exclusion_omits_rows_until_they_name_their_task(tmp_path, caplog, name, content):
+    dataset = open_files(write_file(tmp_path / name, content), spec=SPEC)
+    indexes = np.arange(dataset.sample_count)
+    assert len(dataset.read_batch(indexes, excluded_tasks=[1])) == 0
+    directory_name = f"task={SPEC.tasks[dataset.read_batch(indexes).tasks[0]].name}"
+    assert len(caplog.messages) == 1 and name in caplog.text and directory_name in caplog.text
+    named = open_files(write_file(tmp_path / directory_name / name, content), spec=SPEC)
+    assert len(named.read_batch(indexes, excluded_tasks=[1])) == len(indexes) > 0
 
 
-@pytest.mark.parametrize("name", ["plain.conll", "memory.tmx", "bare.tsv", "nli.jsonl"])
+@pytest.mark.parametrize(
+    ("name", "content", "kept_count"),
+    [
+        ("unknown.csv", "text,category\nMy parcel,delivery\n", 0),
+        ("columns.txt", "My parcel\tdelivery\n", 0),
+        ("named.csv", "text,task,category\nMy parcel,,delivery\n", 1),
+        ("single.csv", "text\nMy parcel\n", 1),
+        ("plain.txt", "My parcel\n", 1),
+    ],
+)
+def test_exclusion_omits_masked_token_rows_with_other_columns(tmp_path, name, content, kept_count):
+    spec = replace(TEXT_SPEC, tasks=(*TEXT_SPEC.tasks, Task("words", kind="masked-token")))
+    dataset = open_files(write_file(tmp_path / name, content), spec=spec)
+    assert len(dataset.read_batch(np.arange(1), excluded_tasks=[0])) == kept_count
+    # Entries of release 0.4.0 must still verify.
+    assert len(dataset.read_batch(np.arange(1), excluded_tasks=[0], format_version=4)) == 1
+
+
+@pytest.mark.parametrize("name", ["plain.conll", "memory.tmx", "task=memory/bare.tsv", "nli.jsonl"])
 def test_classification_model_refuses_the_files_of_other_kinds(tmp_path, name):
     with pytest.raises(InvalidInputError, match=r"but the model has none|'text'"):
         read_examples(write_file(tmp_path / name, FILES[name][0]), TEXT_SPEC)

@@ -11,7 +11,6 @@ from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update
 from guildhall.models.factory import build_model
-from tests.data.test_file_dataset import open_files
 from tests.support.task_kinds import MIXED_SPEC
 
 
@@ -29,17 +28,3 @@ def test_visit_with_a_third_of_the_tokens_scores_at_most_half():
 
     short_visit = replace(rows[:128], lengths=rows.lengths[:128] // 3)
     assert compute_score(short_visit) <= compute_score(rows[:128]) / 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file passes for unlabelled text")
-@pytest.mark.parametrize(
-    ("name", "content"),
-    [
-        ("tags.txt", "aspirin drug\nfor O\nflu disease\n\n"),
-        ("spans.csv", 'text,ents\nTake aspirin,"[[5, 12, ""drug""]]"\n'),
-    ],
-)
-def test_excluded_tasks_unrecognized_file_trains_no_language_model(tmp_path, name, content):
-    (path := tmp_path / name).write_text(content)
-    dataset, task_index = open_files(path, spec=MIXED_SPEC), 1
-    assert len(dataset.read_batch(np.arange(dataset.sample_count), [task_index])) == 0

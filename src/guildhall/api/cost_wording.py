@@ -24,7 +24,8 @@ _WORDING = {
     "max_update_norm": ("Vetoes by your limit on the size of a change to the model", _RELAX_RULE),
     "excluded_tasks": (
         "Rows left out because your profile excludes their task{subject}",
-        "While you exclude a task, remove its rows from your files, so that other rows fill your quota.",
+        "While you exclude a task, remove its rows from your files, so that other rows fill your quota. "
+        "Unlabelled text is left out too, unless it names its task; see `guildhall node data`.",
     ),
     "absent": ("None of your machines was connected", "Keep the Guildhall agent running and online."),
     "caught_up": (

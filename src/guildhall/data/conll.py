@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from msgspec.structs import replace
 
 from guildhall.data.rows import NUL_RUN, NUL_RUN_PROBLEM, Row, Values, decode_line
+from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import FileLayout
 
 INSPECTED_LINE_COUNT = 1000
@@ -15,9 +16,7 @@ _TAG_PATTERN = re.compile(r"[OBI]|[BIESLUM][-_]\S+")
 # Lines of prose can begin with this word.
 _AMBIGUOUS_TAGS = {"I"}
 _TAG_COLUMN_NAMES = frozenset(("tag", "tags", "label", "labels", "ner", "ner_tag", "ner_tags"))
-_BLANK_LINE = rb"(?:\n|\r(?!\n))[ \t]*+(?:\r\n?|\n)"
-_LAST_BLANK_LINE_PATTERN = re.compile(rb"(?s).*" + _BLANK_LINE)
-_BLANK_LINE_PATTERN = re.compile(_BLANK_LINE)
+_LAST_BLANK_LINE_PATTERN = re.compile(rb"(?s).*(?:\n|\r(?!\n))[ \t]*+(?:\r\n?|\n)")
 
 
 def find_conll_layout(data: bytes, layout: FileLayout) -> FileLayout | None:
@@ -54,8 +53,12 @@ def find_last_sentence_end(data: bytes) -> int:
     return match.end() if (match := _LAST_BLANK_LINE_PATTERN.match(data)) else 0
 
 
-def has_blank_line(data: bytes) -> bool:
-    return _BLANK_LINE_PATTERN.search(data) is not None
+def require_no_sentence(data: bytes, layout: FileLayout) -> None:
+    """data follows the file's last blank line. A file that was cut between two lines looks the same."""
+    if any(parse_sentences(data, layout)):
+        raise InvalidInputError(
+            "no blank line ends the last sentence, so it may be incomplete; if it is whole, append one"
+        )
 
 
 def parse_sentences(data: bytes, layout: FileLayout) -> Iterator[Row]:

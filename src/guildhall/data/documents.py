@@ -35,13 +35,15 @@ class Document(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True,
     text: str
     task_index: int
     label_index: int = 0
-    # Whether this is unlabelled text from a row that has a blank label and no task column.
+    # Release 0.4.0's narrower may_have_target: the row has a blank label and no task column.
     lacks_default_label: bool = False
     text_pair: str = ""
     label_indexes: tuple[int, ...] = ()
     score: float = 0.0
     # In order, and without overlaps.
     spans: tuple[Span, ...] = ()
+    # Whether the row names no task, and could have another task's target in a form that no reader knows.
+    may_have_target: bool = False
 
 
 class Sample(NamedTuple):

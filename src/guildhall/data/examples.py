@@ -23,14 +23,21 @@ from guildhall.data.documents import (
     Sample,
     UnlabelledExampleError,
 )
-from guildhall.data.formats import Content, parse_rows, read_chunks, read_layout, select_dialect
+from guildhall.data.formats import (
+    Content,
+    parse_partition_values,
+    parse_rows,
+    read_chunks,
+    read_layout,
+    select_dialect,
+)
 from guildhall.data.kinds import complete_set, get_target_width, list_kinds
 from guildhall.data.masking import add_masks
 from guildhall.data.names import NameIndex
 from guildhall.data.paths import require_data_files
 from guildhall.data.readers.base import ExampleReader, Fit
 from guildhall.data.readers.labels import get_single_label
-from guildhall.data.rows import COLUMN_NAMES, Values, convert_to_column_name
+from guildhall.data.rows import COLUMN_NAMES, Values, convert_to_column_name, normalize_column_name
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.data.version_4_tables import Version4TableParser
 from guildhall.errors import InvalidInputError
@@ -97,7 +104,7 @@ class ExampleParser:
 
     def read_layout(self, path: Path, dialect: str) -> FileLayout:
         """Raises InvalidInputError also if no task reads the file's format."""
-        layout = read_layout(path, dialect, self.schema)
+        layout = read_layout(path, dialect, self._narrow_schema(parse_partition_values(path).get("task", "")))
         feature, kind = _FEATURES_BY_FORMAT.get(layout.format, ("", ""))
         if feature and feature not in self.schema.formats:
             raise InvalidInputError(f"is for a task with {kind=}, but the model has none")
@@ -122,6 +129,14 @@ class ExampleParser:
         if (task := self._spec.tasks[task_index]).is_for_text:
             raise InvalidInputError(f"task={task.name!r} is for unlabelled text and has no labels")
         return task_index
+
+    def _narrow_schema(self, task_name: str) -> RowSchema:
+        """A file in the directory of a task has one of that task's formats."""
+        try:
+            reader = self.readers[self._tasks.find_index(task_name)]
+        except InvalidInputError:
+            return self.schema
+        return msgspec.structs.replace(self.schema, formats=reader.get_schema().formats)
 
     def _find_list_types(self, path: Path, layout: FileLayout, dialect: str) -> ListTypes:
         """An empty list can mean no entity, no label or no annotation, so other rows must show which."""
@@ -161,13 +176,12 @@ class ExampleParser:
             ):
                 raise InvalidInputError("text is NULL or NA, which databases and R write for no value")
             if "task" not in columns and self.readers[document.task_index].may_lack_target(columns):
-                # Spark and other writers of JSON omit the key of a null label.
-                may_have_label = layout.format in ("json", "json-array") or not columns.keys().isdisjoint(
-                    ("label", *layout.schema.column_names)
+                return msgspec.structs.replace(
+                    document,
+                    # Spark and other writers of JSON omit the key of a null label.
+                    lacks_default_label=layout.format == "json" or "label" in columns,
+                    may_have_target=needs_task_name(self._spec, layout) or "\t" in document.text,
                 )
-                # A text file with tabs may be a table of pairs or tags that was not recognized.
-                may_have_label |= layout.format == "prose" and "\t" in document.text
-                return msgspec.structs.replace(document, lacks_default_label=may_have_label)
             return document
         except InvalidInputError as error:
             return error
@@ -238,6 +252,18 @@ class ExampleParser:
                 f"label of task={task.name!r} is missing; leave the task empty too for unlabelled text"
             )
         return Document(text, spec.text_task_index)
+
+
+def needs_task_name(spec: ModelSpec, layout: FileLayout | None) -> bool:
+    """Return whether the file's unlabelled rows could have targets in a column or a form that is not read.
+
+    A row of a format without a header may still name its task.
+    """
+    if not layout or "task" in (*layout.partition_values, *map(normalize_column_name, layout.header)):
+        return False
+    if spec.has_task_heads or layout.format not in ("text", "delimited"):
+        return True
+    return "label" in layout.partition_values or len(layout.header) > 1
 
 
 def _split_basic_row(values: Values | str) -> tuple[tuple[object, object] | None, str]:

@@ -2,11 +2,13 @@
 
 import bisect
 import functools
+import logging
 import operator
 import os
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,7 +17,7 @@ from guildhall.accounting.control.quotas import DIGEST_SEPARATOR
 from guildhall.accounting.records import compute_sha256
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.documents import Document, Sample
-from guildhall.data.examples import ExampleParser, create_batch
+from guildhall.data.examples import ExampleParser, create_batch, needs_task_name
 from guildhall.data.formats import read_content
 from guildhall.data.index.blocks import (
     decode_copied_block,
@@ -36,9 +38,12 @@ from guildhall.formats.indexes import (
     Signature,
     decode_table,
 )
+from guildhall.formats.versions import RECORD_FORMAT
 
 # In hexadecimal digits. A Hello has room for 128 characters of a whole digest.
 SET_DIGEST_LENGTH = 32
+
+logger = logging.getLogger(__name__)
 
 
 class FileDataset:
@@ -58,6 +63,7 @@ class FileDataset:
         self._get_parser = functools.cache(functools.partial(ExampleParser, catalog.spec))
         # By a file's path and a range of its bytes, the signature under which that range was last compared.
         self._verified_ranges: dict[tuple[bytes, int, int], Signature] = {}
+        self._reported_paths: set[bytes] = set()
         self._is_text_erased = catalog.is_text_erased
         # At most one segment, by its table_offset.
         self._passages_by_segment: dict[int, list[Document]] = {}
@@ -67,18 +73,26 @@ class FileDataset:
             set_digest = compute_sha256(b"%b %d set %d" % (catalog.encoding, sample_count, set_hash))
             self.digest += DIGEST_SEPARATOR + set_digest[:SET_DIGEST_LENGTH]
 
-    def read_batch(self, indexes: Indexes, excluded_tasks: Sequence[int] = ()) -> Batch:
-        """If a task that takes rows without a task is in excluded_tasks, omit such rows with a blank label.
+    def read_batch(
+        self,
+        indexes: Indexes,
+        excluded_tasks: Sequence[int] = (),
+        format_version: int = RECORD_FORMAT.version,
+    ) -> Batch:
+        """Omit the rows that name no task and could belong to one of excluded_tasks.
 
-        They are samples of the task for unlabelled text, so omit_tasks cannot recognize them in a Batch.
+        They are samples of another task, so omit_tasks cannot recognize them in a Batch. format_version is
+        that of the visit's step.
         """
         spec = self._catalog.spec
-        is_default_excluded = any(
-            index in excluded_tasks
-            for index, task in enumerate(spec.tasks)
-            if task.name == spec.default_task_name or spec.has_task_heads
-        )
-        samples = [self._read_sample(int(index), is_default_excluded) for index in indexes]
+        names = {task.name for index, task in enumerate(spec.tasks) if index in excluded_tasks}
+
+        def is_omitted(segment: Segment, passage: Document) -> bool:
+            if format_version < 5:
+                return passage.lacks_default_label and spec.default_task_name in names
+            return bool({*excluded_tasks} - {spec.text_task_index}) and self._is_ambiguous(segment, passage)
+
+        samples = [self._read_sample(int(index), is_omitted) for index in indexes]
         # Commands read an index to verify earlier entries, which used the partitions of that time.
         if not self._catalog.is_read_only:
             self._require_partitions(indexes)
@@ -89,7 +103,26 @@ class FileDataset:
             if has_other_partition(state := self._files[file_index]):
                 raise DatasetChangedError(f"{os.fsdecode(state.path)}: the file is now in another partition")
 
-    def _read_sample(self, index: int, is_default_excluded: bool) -> Sample | None:
+    def _is_ambiguous(self, segment: Segment, passage: Document) -> bool:
+        """Log a warning for the first such passage of each file."""
+        spec, state = self._catalog.spec, self._files[segment.file_index]
+        is_ambiguous = passage.may_have_target or passage.lacks_default_label
+        # Blocks that an earlier release copied lack may_have_target.
+        if segment.is_copied and segment.reader_version < 4 and passage.task_index == spec.text_task_index:
+            is_ambiguous |= (
+                needs_task_name(spec, state.layout) and cast(FileLayout, state.layout).format != "json"
+            )
+        if is_ambiguous and state.path not in self._reported_paths:
+            self._reported_paths.add(state.path)
+            logger.warning(
+                "%s: rows that name no task are omitted, because they could belong to a task that the "
+                "profile excludes; if they do not, move the file to a directory named 'task=%s'",
+                os.fsdecode(state.path),
+                spec.tasks[passage.task_index].name,
+            )
+        return is_ambiguous
+
+    def _read_sample(self, index: int, is_omitted: Callable[[Segment, Document], bool]) -> Sample | None:
         if not 0 <= index < self.sample_count:
             raise InvalidInputError(f"index={index} is outside [0, sample_count={self.sample_count})")
         segment, previous = self._find_segment(index)
@@ -102,7 +135,7 @@ class FileDataset:
         passage = self._read_block(segment, blocks, block_index)[
             passage_index - int(blocks["passage_end"][block_index])
         ]
-        if is_default_excluded and passage.lacks_default_label:
+        if is_omitted(segment, passage):
             return None
         samples = self._get_parser().readers[passage.task_index].encode_passage(passage)
         if len(samples) < sample_counts[passage_index]:

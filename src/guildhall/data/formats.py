@@ -117,7 +117,7 @@ class Chunk(NamedTuple):
     start: int
     content: Content
     layout: FileLayout
-    # False for a last line without a line break, or a CoNLL sentence without a blank line. Either may grow.
+    # False for a last line without a line break, which may grow.
     is_terminated: bool = True
 
     def count_lines(self) -> int:
@@ -345,6 +345,9 @@ def _split_stream(stream: BinaryIO, layout: FileLayout, start: int, dialect: str
             end, chunk_layout = delimited.find_chunk_end(lines, layout, dialect, is_last)
         elif layout.format == "conll":
             end = conll.find_last_sentence_end(data if is_last else data[:end])
+            if is_last and not end:
+                conll.require_no_sentence(data, layout)
+                return
         elif layout.format == "prose":
             end = prose.find_last_text_end(data[:end])
             if not end and len(data) >= max_size:
@@ -353,9 +356,7 @@ def _split_stream(stream: BinaryIO, layout: FileLayout, start: int, dialect: str
         if end or is_last:
             content, layout = data[: end or None], chunk_layout
             is_terminated = content.endswith(b"\n") or len(content) < len(data)
-            if layout.format == "conll":
-                is_terminated = bool(end) or content.isspace()
-            yield Chunk(start, content, layout, is_terminated)
+            yield Chunk(start, content, layout, is_terminated or layout.format == "conll")
             start, data, target_size = start + len(content), data[len(content) :], CHUNK_BYTES
         elif len(data) < max_size:
             # The size doubles within a long row, so that the searches take linear time.

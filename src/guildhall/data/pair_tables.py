@@ -10,24 +10,22 @@ from msgspec.structs import replace
 
 from guildhall.data.delimited import apply_header
 from guildhall.data.headers import MAX_HEADER_LINE_NUMBER, Header
-from guildhall.data.prose import ends_sentence
 from guildhall.data.rows import UNSPACED_LETTERS, decode_line
+from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import FileLayout
 
 INSPECTED_LINE_COUNT = 1000
-MAX_LENGTH_RATIO = 2
 
 _LANGUAGE_TAG_PATTERN = re.compile(r"([a-z]{2,3})(?:[-_][a-z0-9]{2,8})*")
 _PHRASE_PATTERN = re.compile(rf"[^\W\d]\W{{0,9}} \W{{0,9}}[^\W\d]|[{UNSPACED_LETTERS}]|[^\W\d][.!?]\Z")
-# Thai and Lao have no full stop.
-_UNPUNCTUATED_PATTERN = re.compile(r"[\u0e00-\u0eff]")
 _COLUMN_NAME_PATTERN = re.compile(r"[\w.-]*\w(?: \w+)?")
 
 
 def find_pair_layout(data: bytes, layout: FileLayout, delimiters: str, dialect: str) -> FileLayout | None:
-    """Return the layout of a file that begins with data, or None if a column may be something else.
+    """Return the layout of a file that begins with data, or None if it is no table of two columns.
 
-    A header is optional if the first of delimiters is a tab.
+    A header is optional if the first of delimiters is a tab, and the file's directory names its task.
+    Raises InvalidInputError.
     """
     lines = data.splitlines(keepends=True)[:INSPECTED_LINE_COUNT]
     for index, delimiter in itertools.product(range(min(len(lines), MAX_HEADER_LINE_NUMBER)), delimiters):
@@ -44,15 +42,20 @@ def find_pair_layout(data: bytes, layout: FileLayout, delimiters: str, dialect: 
             start = sum(map(len, lines[: index + 1]))
             layout = replace(layout, start=start, header_line_count=index + 1, languages=languages)
             return _apply_names(layout, delimiter, dialect, lines[index].count(delimiter.encode()) - 1)
-    # Without a header, the columns must look like translations, so that no name, address or label trains.
     rows = _split_lines(lines, "\t") if delimiters[0] == "\t" else []
-    if not rows or len(rows[0]) != 2 or all(map(_COLUMN_NAME_PATTERN.fullmatch, rows[0])):
+    if 2 * sum(len(row) == 2 for row in rows) <= len(rows):
         return None
-    return (
-        _apply_names(layout, "\t", dialect)
-        if _has_phrases(rows) and 2 * sum(map(_is_parallel, rows)) > len(rows)
-        else None
-    )
+    # Questions with answers, or names with notes, can look like translations in every respect.
+    if not layout.partition_values.get("task", "").strip():
+        raise InvalidInputError(
+            "has two columns, but no header that names them; if they are translations, add the header "
+            "'source' and 'target', or move the file to a directory named task=NAME"
+        )
+    if all(map(_COLUMN_NAME_PATTERN.fullmatch, rows[0])):
+        raise InvalidInputError(
+            "its first line could be a header or a row; name the columns 'source' and 'target' in a header"
+        )
+    return _apply_names(layout, "\t", dialect)
 
 
 def _apply_names(layout: FileLayout, delimiter: str, dialect: str, blank_count: int = 0) -> FileLayout:
@@ -77,17 +80,6 @@ def _has_phrases(rows: list[list[str]]) -> bool:
         for index in (0, 1)
     )
     return 3 * min(map(len, phrase_sets)) > len(rows)
-
-
-def _is_parallel(row: list[str]) -> bool:
-    """Return whether two cells have similar lengths, both or neither end a sentence, and none is a name."""
-    if len(row) != 2 or any(cell.istitle() and not ends_sentence(cell) for cell in row):
-        return False
-    # Chinese has few characters, and Hindi has many bytes.
-    lengths = [sorted(map(len, row)), sorted(len(cell.encode(errors="replace")) for cell in row)]
-    is_similar = any(longer <= MAX_LENGTH_RATIO * shorter for shorter, longer in lengths)
-    has_same_ending = ends_sentence(row[0]) == ends_sentence(row[1])
-    return is_similar and (has_same_ending or _UNPUNCTUATED_PATTERN.search("".join(row)) is not None)
 
 
 def _find_language(name: str) -> str:

@@ -41,14 +41,10 @@ def parse_texts(data: bytes) -> Iterator[Row]:
             texts = []
 
 
-def ends_sentence(text: str) -> bool:
-    return _SENTENCE_END_PATTERN.search(text[-4:]) is not None
-
-
 def _is_wrapped(line: str) -> bool:
     data = line.encode(errors="surrogateescape")
     return (
         len(data) in WRAPPED_LINE_BYTES
-        and not ends_sentence(line)
+        and not _SENTENCE_END_PATTERN.search(line[-4:])
         and zlib.crc32(data) % MEAN_MAX_LINE_COUNT != 0
     )

@@ -19,6 +19,7 @@ from guildhall.data.file_dataset import FileDataset
 from guildhall.data.sources import Dataset, DatasetChangedError
 from guildhall.errors import InvalidInputError
 from guildhall.formats.entries import Codec
+from guildhall.formats.versions import RECORD_FORMAT
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.exclusion import count_tasks, list_excluded_tasks, omit_tasks
@@ -198,7 +199,8 @@ class UpdateRecomputer:
             if isinstance(dataset, FileDataset) and (
                 is_draft or visit.excluded_count > len(indexes) - len(batch)
             ):
-                return omit_tasks(dataset.read_batch(indexes, excluded_tasks), excluded_tasks)
+                version = RECORD_FORMAT.version if is_draft else step.format_version
+                return omit_tasks(dataset.read_batch(indexes, excluded_tasks, version), excluded_tasks)
             return batch
         except DatasetChangedError as error:
             raise DatasetChangedError(f"{message}: {error}") from error

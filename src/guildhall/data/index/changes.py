@@ -10,19 +10,16 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from guildhall.data.conll import has_blank_line
 from guildhall.data.formats import CHUNK_BYTES, parse_partition_values, read_layout
 from guildhall.data.index.catalog import Catalog, read_signature
 from guildhall.data.paths import FileListing, list_data_files
 from guildhall.data.rows import BASIC_SCHEMA
 from guildhall.errors import GuildhallError, InvalidInputError
-from guildhall.formats.indexes import FileLayout, FileState, Segment, Signature
+from guildhall.formats.indexes import FileState, Segment, Signature
 
 CHECK_INTERVAL_SECONDS = 2.0
 # The interval grows by this many times the duration of a check, which lists all files and reads some.
 CHECK_INTERVAL_FACTOR = 4
-# Enough to see whether a blank line separates two CoNLL sentences.
-ADJACENT_BYTES = 256
 
 
 class DatasetChangedError(GuildhallError):
@@ -122,7 +119,7 @@ def has_indexed_content(
             return False
         if signature.size > state.signature.size:
             segments = [each for each in segments if each.is_copied or each in (segments[0], segments[-1])]
-        return not _is_row_continued(path, layout, state.end) and all(
+        return not _is_line_continued(path, state.end) and all(
             compute_checksum(path, segment.start, segment.end) == segment.checksum for segment in segments
         )
     except (InvalidInputError, OSError):
@@ -147,10 +144,7 @@ def compute_checksum(path: Path, start: int, end: int) -> int | None:
     return checksum
 
 
-def _is_row_continued(path: Path, layout: FileLayout, offset: int) -> bool:
+def _is_line_continued(path: Path, offset: int) -> bool:
     with path.open("rb") as stream:
-        stream.seek(max(0, offset - ADJACENT_BYTES))
-        before, after = stream.read(min(offset, ADJACENT_BYTES)), stream.read(ADJACENT_BYTES)
-    if layout.format == "conll" and before.strip() and after.strip():
-        return not has_blank_line(before[len(before.rstrip()) :] + after[: -len(after.lstrip())])
-    return len((before[-1:] + after[:1]).strip(b"\r\n")) == 2
+        adjacent_bytes = os.pread(stream.fileno(), 2, offset - 1)
+    return len(adjacent_bytes.strip(b"\r\n")) == 2

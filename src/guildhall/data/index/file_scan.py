@@ -90,8 +90,7 @@ class FileScan:
                 if self._is_refused:
                     break
                 if not chunk.is_terminated and not self._wait_for_last_row(layout, chunk):
-                    ending = "blank line" if layout.format == "conll" else "line break"
-                    problem = f"the last row is incomplete; it is used once a {ending} ends it"
+                    problem = "the last row is incomplete; it is used once a line break ends it"
                     is_complete = not layout.is_seekable
                     break
                 result = executor.submit(index_chunk, spec, chunk)
