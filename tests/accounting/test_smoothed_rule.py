@@ -36,7 +36,6 @@ def test_noise_does_not_separate_equal_members(offset, first_quota):
     assert 90 <= percentages.min() <= percentages.max() <= 120
 
 
-@pytest.mark.xfail(strict=True, reason="a visit's shortfall in one dominant step counts for its whole period")
 def test_distant_member_is_paid_in_full_although_a_dominant_step_clips_its_visit():
     # The step with a third of all credit clips every update, so four times the samples score 70% per sample.
     due_steps = [

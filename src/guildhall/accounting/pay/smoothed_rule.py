@@ -91,9 +91,15 @@ def _value_month(
     members = {member_id: member for member_id, member in totals.members.items() if member.applied}
     votes = {member_id: member.applied for member_id, member in members.items()}
     mean_rate = PRECISION * totals.cooperative.score // sum(votes.values())
-    rates = {key: mean_rate + PRECISION * each.excess_score // each.applied for key, each in members.items()}
+    mean_magnitude = sum(each.magnitude for each in members.values()) * PRECISION // sum(votes.values())
+    # A member whose steps had larger scores than the month's has larger differences too, so these shrink.
+    divisors = {
+        key: max(each.applied, PRECISION * each.magnitude // max(1, mean_magnitude))
+        for key, each in members.items()
+    }
+    rates = {key: mean_rate + PRECISION * each.excess_score // divisors[key] for key, each in members.items()}
     median_rate = _compute_band_mean(rates, votes)
-    noises = {key: _estimate_noise(each) for key, each in members.items()}
+    noises = {key: _estimate_noise(each, divisors[key]) for key, each in members.items()}
     deviation = max(_compute_median_deviation(rates, median_rate, votes), _compute_band_mean(noises, votes))
     novelty_factors = _compute_novelty_factors(members, votes)
     values, limited_values = {}, {}
@@ -126,9 +132,9 @@ def _compute_median_deviation(rates: Mapping[str, int], median_rate: int, votes:
     return _compute_band_mean({key: abs(rate - median_rate) for key, rate in rates.items()}, limited_votes)
 
 
-def _estimate_noise(member: MemberTotals) -> int:
+def _estimate_noise(member: MemberTotals, divisor: int) -> int:
     """Return the difference of a rate that chance explains. A few members' rates alone can coincide."""
-    spread = PRECISION * (member.absolute_excess - abs(member.excess_score)) // member.applied
+    spread = PRECISION * (member.absolute_excess - abs(member.excess_score)) // divisor
     root_of_weight = math.isqrt(FULL_STEP_WEIGHT * max(FULL_STEP_WEIGHT, member.applied_weight))
     return NOISE_ERROR_COUNT * FULL_STEP_WEIGHT * spread // root_of_weight
 

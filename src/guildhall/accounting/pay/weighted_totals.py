@@ -42,6 +42,8 @@ class MemberTotals(NamedTuple):
     excess_score: int = 0
     # The same terms without their signs.
     absolute_excess: int = 0
+    # The absolute score of as many applied samples at the step's mean absolute rate.
+    magnitude: int = 0
     # applied, times the update's squared norm per sample relative to the step's median.
     relative_norm: int = 0
 
@@ -85,10 +87,8 @@ class WeightedTotals:
         is_applied = entries["status"] == Status.APPLIED
         counts = count_used_samples(entries) * (DISCOUNT_SCALE - compute_sample_discounts(entries))
         applied, scores = counts * is_applied, weight * entries["score"]
-        total_count, total_score = max(1, int(applied.sum())), int(scores.sum())
-        # This is applied * total_score // total_count without an overflow.
-        quotient, remainder = divmod(total_score, total_count)
-        expected_scores = applied * quotient + applied * remainder // total_count
+        total_score = int(scores.sum())
+        expected_scores = _divide_by_samples(total_score, applied)
         step = WeightedTotals.create_empty(int(entries["member_index"].max()) + 1)
         step.cooperative[:] = weight, weight * average_quota, total_score
         step.members[:, entries["member_index"]] = (
@@ -99,6 +99,7 @@ class WeightedTotals:
             weight * (counts - applied) * (entries["status"] == Status.VETOED),
             scores - expected_scores,
             np.abs(scores - expected_scores),
+            _divide_by_samples(int(np.abs(scores).sum()), applied),
             weight * applied * _compute_norm_ratios(entries, is_applied) // MEDIAN_NORM_RATIO,
         )
         return self + step
@@ -134,6 +135,13 @@ def measure_step(entries: Entries, batch_size: int) -> StepScale:
     applied_count = int(count_used_samples(entries)[is_counted].sum())
     weight = -(-FULL_STEP_WEIGHT * (3 * applied_count) ** 2 // (2 * max(1, batch_size)) ** 2)
     return StepScale(min(FULL_STEP_WEIGHT, weight), average_quota)
+
+
+def _divide_by_samples(total: int, counts: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return total * counts // counts.sum() without an overflow."""
+    total_count = max(1, int(counts.sum()))
+    quotient, remainder = divmod(total, total_count)
+    return counts * quotient + counts * remainder // total_count
 
 
 def _compute_norm_ratios(entries: Entries, is_applied: NDArray[np.bool_]) -> NDArray[np.int64]:

@@ -26,6 +26,7 @@ class _Sums(NamedTuple):
     vetoed: Counter[str]
     score: Counter[str]
     spread: Counter[str]
+    magnitude: Counter[str]
     norm: Counter[str]
 
 
@@ -83,6 +84,7 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Su
             continue
         _, _, counts, paid_counts, scores, norms = zip(*applied_rows, strict=True)
         total_count, total_score = sum(paid_counts), sum(scores)
+        total_magnitude = sum(map(abs, scores))
         weight = min(1000, math.ceil(1000 * Fraction(3 * sum(counts), 2 * batch_size) ** 2))
         average_quota = 1000 * batch_size // (len(rows) - entries["reason"].tolist().count(Reason.NO_DATA))
         median_square = statistics.median_high(
@@ -101,6 +103,7 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Su
                 excess = weight * score - weight * paid_count * total_score // total_count
                 sums.score[key] += excess
                 sums.spread[key] += abs(excess)
+                sums.magnitude[key] += weight * paid_count * total_magnitude // total_count
                 sums.norm[key] += weight * paid_count * ratio // 1000
     return sums
 
@@ -132,11 +135,13 @@ def _weigh_smoothly(months: Sequence[_Sums], max_rate_percent: int | None) -> di
 def _value_month(month: _Sums, max_rate_percent: int | None) -> dict[str, int]:
     applied = month.applied
     mean_rate = 10**15 * month.total["score"] // applied.total()
-    rates = {key: mean_rate + 10**15 * month.score[key] // applied[key] for key in applied}
+    magnitude_rate = 10**15 * month.magnitude.total() // applied.total() or 1
+    divisors = {key: max(applied[key], 10**15 * month.magnitude[key] // magnitude_rate) for key in applied}
+    rates = {key: mean_rate + 10**15 * month.score[key] // divisors[key] for key in applied}
     median = _average_band(rates, applied, 40)
     deviations = {key: abs(rate - median) for key, rate in rates.items()}
     votes = {key: min(Fraction(applied[key]), Fraction(applied.total() - applied[key], 4)) for key in applied}
-    spreads = {key: 10**15 * (month.spread[key] - abs(month.score[key])) // applied[key] for key in applied}
+    spreads = {key: 10**15 * (month.spread[key] - abs(month.score[key])) // divisors[key] for key in applied}
     roots = {key: math.isqrt(1000 * max(1000, month.applied_weight[key])) for key in applied}
     noises = {key: 3000 * spread // roots[key] for key, spread in spreads.items()}
     common_deviation = max(_average_band(deviations, votes, 40), _average_band(noises, applied, 40))
