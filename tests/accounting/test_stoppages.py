@@ -3,10 +3,11 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, Status, decode_entries, encode_entries
-from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.manifest import Task, TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, ExcludeTask
 from guildhall.accounting.steps.stoppages import count_stopped_members, list_stopped_tasks
 from tests.accounting.test_absences import set_reasons, train_steps
@@ -69,6 +70,15 @@ def test_task_is_stopped_if_it_was_never_learned(first_curve, second_curve, vers
     run.append_changes(events.PolicyChanged(TrainingPolicy(pause_on_convergence=False)))
     run.train_until(version, first_curve, second_curve)
     assert list_stopped_tasks(run.progress, run.control, run.version) == expected_tasks
+
+
+def test_task_with_its_own_head_is_compared_with_its_recorded_untrained_loss():
+    run = Run()
+    tasks = tuple(Task(name, ("drug",), kind="token-tagging") for name in ("first", "second"))
+    manifest = replace(run.control.manifest, model=replace(run.control.manifest.model, tasks=tasks))
+    run.control, run.untrained_losses = replace(run.control, manifest=manifest), (1.7, 0.7)
+    run.train_until(210, lambda version: 1.68 + version / 10**5, compute_learned_loss)
+    assert list_stopped_tasks(run.progress, run.control, run.version) == ("first",)
 
 
 def test_task_is_stopped_once_every_training_member_excludes_it():

@@ -35,6 +35,7 @@ ALLOWED_CALLERS = {
     "GET /v1/models/{version}/weights": READERS,
     "GET /v1/models/{version}/optimizer-state": READERS,
     "GET /v1/history": READERS,
+    "GET /v1/quality": READERS,
     "GET /v1/members/{member_id}/explanation": STAFF | {"member"},
     "PUT /v1/months/{month}/adjustments/{member_id}": {"operator"},
     "GET /v1/months/{month}/adjustments": READERS,

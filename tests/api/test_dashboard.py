@@ -8,6 +8,7 @@ from zoneinfo import ZoneInfo
 import pytest
 from playwright.sync_api import expect
 
+from guildhall.accounting.control.months import get_next_month
 from guildhall.accounting.entries import SKIP_REASONS
 from guildhall.accounting.profiles import (
     VETO_REASONS,
@@ -17,7 +18,14 @@ from guildhall.accounting.profiles import (
     MaxTotalSkillGain,
     MaxUpdateNorm,
 )
-from tests.support.chromium import TIMEOUT_MS, click_element, launch_chromium, requires_chromium, submit_token
+from tests.support.chromium import (
+    TIMEOUT_MS,
+    click_element,
+    launch_chromium,
+    list_low_contrast_texts,
+    requires_chromium,
+    submit_token,
+)
 from tests.support.cluster import create_test_spec, wait_for_status
 from tests.support.waiting import wait_until
 
@@ -583,7 +591,7 @@ def test_entries_are_reachable_by_touch_and_keyboard(cluster, page):
     submit_token(page, cluster.admin.read_token("member-000"))
     entry_link = page.locator(".timeline a").nth(1)
     expect(entry_link).to_be_visible()
-    page.get_by_role("button", name="Sign out").focus()
+    page.locator("#tasks a").last.focus()
     page.keyboard.press("Tab")
     page.keyboard.press("Tab")
     bounds = entry_link.bounding_box()
@@ -593,6 +601,67 @@ def test_entries_are_reachable_by_touch_and_keyboard(cluster, page):
     page.keyboard.press("Enter")
     expect(page.get_by_label("Step number")).to_have_value(step)
     expect(page.locator("#step .cause")).to_be_in_viewport()
+
+
+@at_phone_width
+def test_paging_by_keyboard_keeps_the_focus(cluster, page):
+    wait_for_status(cluster, lambda status: status.model_version > 60)
+    page.goto(f"{page.url}#entries=55")
+    submit_token(page, cluster.admin.read_token("member-000"))
+    link = page.get_by_role("link", name="Earlier entries")
+    link.focus()
+    page.keyboard.press("Enter")
+    expect(page.locator("#entries h3")).to_contain_text("steps: 5\N{EN DASH}")
+    assert link.evaluate("link => link === document.activeElement")
+    page.keyboard.press("Enter")
+    expect(page.locator("#entries h3")).to_contain_text("steps: 0\N{EN DASH}")
+    assert page.evaluate("document.activeElement.id") == "entries"
+
+
+@at_phone_width
+@pytest.mark.parametrize("color_scheme", ["light", "dark"])
+def test_text_has_sufficient_contrast(cluster, page, color_scheme):
+    page.emulate_media(color_scheme=color_scheme)
+    submit_token(page, cluster.admin.read_token("auditor"))
+    expect(page.locator(".timeline a").first).to_be_visible()
+    for style in "success", "warning", "error", "skipped":
+        page.locator(".masthead").evaluate(
+            "(parent, style) => parent.append(Object.assign(document.createElement('span'), "
+            "{ className: `badge ${style}`, textContent: style }))",
+            style,
+        )
+    assert list_low_contrast_texts(page) == []
+
+
+@at_phone_width
+def test_revenue_previews_an_unsettled_month_while_a_settled_one_is_selected(
+    cluster, clients, page, settlement
+):
+    submit_token(page, cluster.admin.read_token("treasurer"))
+    expect(page.locator("#settlement dt")).to_have_text(f"Revenue of {settlement.month}")
+    for text, expected in ("$12500", "without a sign or a currency"), ("1.2345", "at most 3 decimal places"):
+        submit_revenue(page, text)
+        assert expected in page.locator("#revenue-error").inner_text()
+    submit_revenue(page, "12500")
+    expect(page.locator("#settlement dt")).to_contain_text(f"Preview of {get_next_month(settlement.month)}")
+
+
+def test_quality_shows_each_tasks_accuracy_by_month(cluster, clients, page, settlement):
+    with pause_training(cluster, clients):
+        points = clients["auditor"].get_quality().points
+        submit_token(page, cluster.admin.read_token("member-000"))
+        for name, quality in points[-1].tasks.items():
+            expect(get_row(page, "tasks", name)).to_contain_text(f"accuracy {quality.metric:.1%}"[:-2])
+        page.locator("#tasks").get_by_role("link", name=name).focus()
+        page.keyboard.press("Enter")
+        expect(page.get_by_role("img", name=f"{name}: accuracy")).to_be_visible()
+    month_end = [point for point in points if point.month == settlement.month][-1]
+    time = datetime.fromtimestamp(month_end.timestamp, ZoneInfo(TIME_ZONE))
+    expect(get_row(page, "task-history", settlement.month)).to_contain_text(f"{time:%Y, %H:%M}")
+    expect(get_row(page, "task-history", settlement.month)).to_contain_text(
+        f"{month_end.tasks[name].loss:.3f}"
+    )
+    assert_not_clipped(page.locator("#task-history svg"))
 
 
 def test_departed_member_keeps_its_status_and_history(cluster, clients, page):

@@ -1,3 +1,4 @@
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import msgspec
@@ -7,9 +8,11 @@ from msgspec.structs import replace
 from guildhall.accounting.control.events import MemberAdmitted, ProfileEdited
 from guildhall.accounting.profiles import DenyAll, Profile
 from guildhall.api.reader import LedgerReader
+from guildhall.api.routes.models import get_quality
 from guildhall.errors import NotFoundError
+from guildhall.schemas.quality import TaskQuality
 from tests.support.coroutines import run_async
-from tests.support.memory_ledger import MemoryLedger
+from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger
 
 
 @run_async
@@ -40,6 +43,33 @@ async def test_late_version_reports_the_loss_of_its_formats_interval(format_vers
     step = await reader.get_step(ledger, 134)
     msgspec.structs.force_setattr(step.record, "format_version", format_version)
     assert await reader.get_validation_loss(ledger, 135) == expected
+
+
+@run_async
+async def test_quality_has_each_months_last_measurement_and_omits_what_a_release_did_not_record():
+    ledger = MemoryLedger()
+    for version in range(1, 12):
+        await ledger.commit_step()
+        if version == 7:
+            await ledger.treasury.end_month(FIRST_MONTH)
+    records, view = ledger.replicas.records, await ledger.metadata.read_view()
+    measurements = {4: ((), ()), 6: ((0.6,), ()), 8: ((0.0,), (None,)), 10: ((0.2,), (0.9,))}
+    for version in range(1, 12):
+        losses, metrics = measurements.get(version, ((), ()))
+        loss = None if version % 2 else 1.0
+        records[version] = replace(
+            records[version], validation_loss=loss, task_losses=losses, task_metrics=metrics
+        )
+    msgspec.structs.force_setattr(view.control.manifest, "held_out_interval", 2)
+    context = SimpleNamespace(view=view, services=SimpleNamespace(reader=LedgerReader(ledger.replicas)))
+
+    points = (await get_quality(context, point_count=4)).points
+
+    name = view.control.manifest.model.tasks[0].name
+    assert [(point.version, point.month, point.tasks) for point in points] == [
+        (6, FIRST_MONTH, {name: TaskQuality(0.6, "accuracy", None)}),
+        (10, view.open_month, {name: TaskQuality(0.2, "accuracy", 0.9)}),
+    ]
 
 
 @run_async

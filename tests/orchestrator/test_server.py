@@ -10,6 +10,7 @@ from prometheus_client import REGISTRY
 
 from guildhall.accounting.control.events import NodeDataChanged, PauseChanged
 from guildhall.accounting.entries import Status, decode_entries
+from guildhall.backends.interface import SampleEvaluation
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.store.step_store import StepStore
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
@@ -120,7 +121,7 @@ def test_workers_that_cannot_reach_each_other_all_continue(cluster):
 
 def test_status_gives_the_reason_for_repeated_aborts(cluster):
     with (
-        patch("guildhall.scoring.jobs.compute_sample_losses", return_value=np.array([math.nan])),
+        patch("guildhall.scoring.jobs.evaluate_samples", return_value=SampleEvaluation(np.array([math.nan]))),
         patch.object(cluster.checker, "_check_commit"),
     ):
         cluster.scheduler.advance_time(4)

@@ -148,6 +148,8 @@ async def test_changed_probe_or_model_is_not_answered_from_a_cache():
         task_indexes = range(len(control.manifest.model.tasks))
         expected_task_losses = [losses[samples.tasks == index].mean() for index in task_indexes]
         assert held_out_loss.task_losses == pytest.approx(expected_task_losses)
+        accuracies = [(losses[samples.tasks == index] < np.log(2)).mean() for index in task_indexes]
+        assert held_out_loss.task_metrics == pytest.approx(accuracies)
 
 
 @pytest.mark.parametrize("host_count", [1, 4])

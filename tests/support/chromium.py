@@ -54,3 +54,28 @@ def click_element(locator):
 def submit_token(page, token):
     page.get_by_label("API token").fill(token)
     page.get_by_role("button", name="Sign in").click()
+
+
+def list_low_contrast_texts(page):
+    """Return the visible texts whose contrast is below WCAG's 4.5:1."""
+    return page.evaluate("""() => {
+        const canvas = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
+        const paintColor = (color) => {
+            canvas.fillStyle = color;
+            canvas.fillRect(0, 0, 1, 1);
+            const [red, green, blue] = [...canvas.getImageData(0, 0, 1, 1).data].map((byte) => byte / 255)
+                .map((value) => (value <= 0.04045 ? value / 12.92 : ((value + 0.055) / 1.055) ** 2.4));
+            return 0.2126 * red + 0.7152 * green + 0.0722 * blue + 0.05;
+        };
+        const paintBackground = (element) => {
+            if (element.parentElement) paintBackground(element.parentElement);
+            return paintColor(getComputedStyle(element).backgroundColor);
+        };
+        const hasLowContrast = (element) => {
+            const ratio = paintBackground(element) / paintColor(getComputedStyle(element).color);
+            return Math.max(ratio, 1 / ratio) < 4.5;
+        };
+        const hasText = (element) => [...element.childNodes].some((node) => node.data?.trim());
+        const elements = [...document.body.querySelectorAll("*")].filter((each) => each.checkVisibility());
+        return elements.filter(hasText).filter(hasLowContrast).map((element) => element.textContent);
+    }""")

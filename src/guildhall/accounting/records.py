@@ -77,6 +77,9 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     checkpoint_sha256: str | None
     # See HeldOutLoss. Empty unless a worker measured validation_loss, and before format version 3.
     task_losses: tuple[float, ...] = ()
+    # Likewise, but empty before format version 5.
+    task_metrics: tuple[float | None, ...] = ()
+    untrained_losses: tuple[float, ...] = ()
     workers: tuple[str, ...]
     # The distinct backends with which those workers started.
     backends: tuple[str, ...] = ()

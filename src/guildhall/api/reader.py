@@ -6,15 +6,18 @@ import numpy as np
 
 from guildhall.accounting.control.epochs import get_generation
 from guildhall.accounting.control.events import ProfileEdited
+from guildhall.accounting.control.months import get_month_of_step
 from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import StepRecord, compute_sha256, decode_record
 from guildhall.accounting.steps.balances import Balances
 from guildhall.accounting.steps.validation_draw import get_held_out_interval
+from guildhall.data.kinds import list_kinds
 from guildhall.errors import NotFoundError
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.schemas import HistoryPoint
+from guildhall.schemas.quality import QualityPoint, TaskQuality
 from guildhall.system.loading_cache import LoadingCache
 
 
@@ -30,6 +33,7 @@ class LedgerReader:
         self._steps: LoadingCache[CommittedStep] = LoadingCache(max_size=128)
         self._balances: LoadingCache[Balances] = LoadingCache(max_size=128)
         self._history_points: LoadingCache[HistoryPoint] = LoadingCache(max_size=4096)
+        self._quality_points: LoadingCache[QualityPoint] = LoadingCache(max_size=2048)
 
     async def get_step(self, view: LedgerView, step: int) -> CommittedStep:
         """Step -1 is the genesis record. Raises NotFoundError for a step that view does not include."""
@@ -42,14 +46,32 @@ class LedgerReader:
 
     async def get_validation_loss(self, view: LedgerView, version: int) -> float:
         """Return the held-out loss of version, or else that of the last earlier one at which it was due."""
-        record = (await self.get_step(view, version - 1)).record
-        if record.validation_loss is not None:
-            return record.validation_loss
-        manifest, first_version = view.control.get_manifest(version)
-        # Before format version 3, the interval did not grow after the early steps.
-        is_constant = record.format_version < 3
-        interval = manifest.held_out_interval if is_constant else get_held_out_interval(manifest, version)
-        return await self.get_validation_loss(view, max(version - version % interval, first_version))
+        loss = (await self._find_measurement(view, version)).validation_loss
+        assert loss is not None
+        return loss
+
+    async def get_quality_point(self, view: LedgerView, version: int) -> QualityPoint:
+        """Describe version, or else the last earlier one at which a measurement was due."""
+
+        async def load_point() -> QualityPoint:
+            record = await self._find_measurement(view, version)
+            manifest, first_version = view.control.get_manifest(record.model_version)
+            metrics = record.task_metrics or [None] * len(record.task_losses)
+            rows = zip(list_kinds(manifest.model), record.task_losses, metrics, strict=False)
+            return QualityPoint(
+                version=record.model_version,
+                first_model_version=first_version,
+                timestamp=record.timestamp,
+                month=get_month_of_step(view.months, max(0, record.step)).month,
+                tasks={
+                    kind.task.name: TaskQuality(loss, kind.held_out_metric_name, metric)
+                    for kind, loss, metric in rows
+                    # A task without held-out samples has neither.
+                    if loss or metric is not None
+                },
+            )
+
+        return await self._quality_points.get_value(_get_step_key(view, version - 1), load_point)
 
     async def get_history_point(self, view: LedgerView, version: int) -> HistoryPoint:
         async def load_point() -> HistoryPoint:
@@ -89,6 +111,16 @@ class LedgerReader:
             if isinstance(edit, ProfileEdited) and (edit.member_id, edit.version) == (member_id, version):
                 return Profile(version, edit.rules, event.effective_step)
         return await self._replicas.get_profile(view.head, member_id, version)
+
+    async def _find_measurement(self, view: LedgerView, version: int) -> StepRecord:
+        record = (await self.get_step(view, version - 1)).record
+        if record.validation_loss is not None:
+            return record
+        manifest, first_version = view.control.get_manifest(version)
+        # Before format version 3, the interval did not grow after the early steps.
+        is_constant = record.format_version < 3
+        interval = manifest.held_out_interval if is_constant else get_held_out_interval(manifest, version)
+        return await self._find_measurement(view, max(version - version % interval, first_version))
 
 
 def require_committed_step(view: LedgerView, step: int) -> None:

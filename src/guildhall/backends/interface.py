@@ -4,7 +4,7 @@ Callers validate their inputs and choose the precision; a backend only computes.
 """
 
 from collections.abc import Callable, Sequence
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,10 +24,21 @@ BackwardPass = Callable[[CutTensor], Vector]
 GradientWriter = Callable[[Vector], None]
 
 
+class SampleEvaluation(NamedTuple):
+    losses: Losses
+    # Pairs of a task index and a result of that task's TaskKind.sum_predictions. A task can have several.
+    metric_sums: Sequence[tuple[int, FloatArray]] = ()
+    # With task heads, the losses of a new head that ignores the text.
+    untrained_losses: Losses | None = None
+
+
 class BatchLosses(Protocol):
     """A batch for repeated passes in evaluation mode. The dtype of weights selects the precision."""
 
     def compute_losses(self, weights: FloatArray) -> Losses: ...
+
+    def evaluate_samples(self, weights: FloatArray) -> SampleEvaluation:
+        """Like compute_losses, and in the same pass."""
 
     def compute_updated_losses(self, weights: Vector, updates: Sequence[Vector]) -> Losses:
         """Return the float64 losses at the unrounded sum of weights and each update."""

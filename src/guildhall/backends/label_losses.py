@@ -6,8 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.backends.interface import BoundBatch, FloatArray, Losses
+from guildhall.backends.interface import BoundBatch, FloatArray, Losses, SampleEvaluation
 from guildhall.data.batch import Batch, count_labels
+from guildhall.data.kinds import group_rows
 from guildhall.data.masking import find_masked_rows
 from guildhall.formats.weights import Vector
 
@@ -18,7 +19,7 @@ class LabelLosses:
     def __init__(self, spec: ModelSpec, batch: Batch, passes: BoundBatch) -> None:
         self.compute_logits = passes.compute_logits
         self._passes = passes
-        self._vocabulary_size = spec.vocabulary_size
+        self._spec, self._batch = spec, batch
         label_counts = count_labels(spec)
         label_offsets = (np.cumsum(label_counts) - label_counts)[batch.tasks]
         self._label_columns = label_offsets + batch.labels
@@ -32,6 +33,17 @@ class LabelLosses:
 
     def compute_losses(self, weights: FloatArray) -> Losses:
         return self.compute_cross_entropies(self._passes.compute_logits(weights))
+
+    def evaluate_samples(self, weights: FloatArray) -> SampleEvaluation:
+        all_logits = self._passes.compute_logits(weights)
+        losses, metric_sums = self.compute_cross_entropies(all_logits), []
+        for kind, rows in group_rows(self._spec, self._batch):
+            logits = all_logits[rows, self._task_columns[0, rows[0]] :][:, : kind.count_outputs()]
+            sums = kind.sum_predictions(
+                logits, kind.create_readout(self._batch[rows], None), losses[rows].sum()
+            )
+            metric_sums.append((int(self._batch.tasks[rows[0]]), sums))
+        return SampleEvaluation(losses, metric_sums)
 
     def compute_updated_losses(self, weights: Vector, updates: Sequence[Vector]) -> Losses:
         logits = [self._passes.compute_updated_logits(weights, update) for update in updates]
@@ -53,7 +65,7 @@ class LabelLosses:
         losses = _compute_losses(all_logits[..., rows, self._task_columns], label_logits, self._is_task_label)
         for row in self._masked_rows:
             start = self._task_columns[0, row]
-            token_logits = all_logits[..., row, start : start + self._vocabulary_size, None]
+            token_logits = all_logits[..., row, start : start + self._spec.vocabulary_size, None]
             losses[..., [row]] = _compute_losses(token_logits, label_logits[..., [row]], True)
         return losses
 

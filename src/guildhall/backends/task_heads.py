@@ -20,7 +20,7 @@ from guildhall.backends.compilation.native import Target
 from guildhall.backends.compilation.verification import check_result, create_check_batch, perturb_weights
 from guildhall.backends.compiled import CompiledBackend
 from guildhall.backends.frozen_products import FrozenProductMode, FrozenProducts, create_frozen_products
-from guildhall.backends.interface import BackwardPass, CutTensor, FloatArray, Losses
+from guildhall.backends.interface import BackwardPass, CutTensor, FloatArray, Losses, SampleEvaluation
 from guildhall.backends.passes import backpropagate_gradient
 from guildhall.backends.post_norm.backend import CHECK_ROWS, PERIODIC_CHECK_SAMPLE_COUNT
 from guildhall.backends.post_norm.cache import FrozenStateCache
@@ -191,6 +191,21 @@ class TaskHeadLosses:
             outputs = self._backend.run_chunk(weights, chunk, None, saves=False).outputs
             losses[chunk.rows] = _compute_losses(chunk, outputs).numpy()
         return losses
+
+    def evaluate_samples(self, weights: FloatArray) -> SampleEvaluation:
+        losses, untrained_losses = np.empty((2, len(self._sample_weights)))
+        metric_sums = []
+        for chunk in self._chunks:
+            kind, rows, readout = chunk
+            outputs = self._backend.run_chunk(weights, chunk, None, saves=False).outputs
+            losses[rows] = _compute_losses(chunk, outputs).numpy()
+            biases = outputs.new_tensor(kind.list_initial_biases() or [0.0])
+            untrained_losses[rows] = _compute_losses(chunk, biases.expand_as(outputs)).numpy()
+            sums = kind.sum_predictions(
+                kind.compute_logits(outputs, readout).numpy(), readout, losses[rows].sum()
+            )
+            metric_sums.append((int(readout.sequences.tasks[0]), sums))
+        return SampleEvaluation(losses, metric_sums, untrained_losses)
 
     def compute_updated_losses(self, weights: Vector, updates: Sequence[Vector]) -> Losses:
         return np.array([self.compute_losses(np.add(weights, each, dtype=np.float64)) for each in updates])

@@ -6,27 +6,35 @@ import msgspec
 import rich
 import typer
 from rich.filesize import decimal
-from rich.table import Table
+from rich.table import Column, Table
 from rich.text import Text
 
+from guildhall.accounting.control.months import load_time_zone
+from guildhall.accounting.manifest import Manifest
 from guildhall.accounting.steps.absences import LONG_ABSENCE_STEP_COUNT
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
+from guildhall.data.kinds import list_kinds
 from guildhall.member.keys import describe_missing_keys
 from guildhall.schemas import CertificateExpiry, ClusterHealth, ClusterStatus, ReplicaHealth
+from guildhall.schemas.quality import QualityPoint, TaskQuality
 from guildhall.transport.certificates import EXPIRY_WARNING_INTERVAL
 
 app = typer.Typer(add_completion=False)
+
+# More columns do not fit a terminal of 80 characters.
+QUALITY_MONTH_COUNT = 2
 
 
 @app.command()
 @pass_client
 def show_status(client: Client, as_json: JsonOption = False) -> None:
-    """Show the state of training and the health of the cluster."""
+    """Show the state of training, the health of the cluster and the quality of each task."""
     health = client.get_health()
     if as_json:
-        print_json(msgspec.structs.asdict(health) | {"certificates": client.list_certificates()})
+        details = {"certificates": client.list_certificates(), "quality": client.get_quality(point_count=2)}
+        print_json(msgspec.structs.asdict(health) | details)
         return
     status, history = health.status, client.get_history(point_count=2)
     latest = history.points[-1]
@@ -54,6 +62,30 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
     for worker in health.workers:
         table.add_row(worker.name, "up" if worker.is_connected else "unreachable")
     rich.print(table)
+    _print_quality(client.get_quality(point_count=2).points, client.get_cooperative().manifest)
+
+
+def _print_quality(points: list[QualityPoint], manifest: Manifest) -> None:
+    if not points:
+        return
+    columns = list({point.month: point for point in points}.values())[-QUALITY_MONTH_COUNT:]
+    time_zone = load_time_zone(manifest.time_zone)
+    table = Table(Column("Task", overflow="fold"), "Metric", title="Held-out metric (and loss) by month")
+    for point in columns:
+        time = datetime.fromtimestamp(point.timestamp, time_zone)
+        table.add_column(f"{point.month}\nversion {point.version}\n{time:%Y-%m-%d %H:%M}", justify="right")
+    for kind in list_kinds(manifest.model):
+        cells = (
+            _describe_quality(point.tasks.get(kind.task.name), kind.held_out_metric_name) for point in columns
+        )
+        table.add_row(Text(kind.task.name), kind.held_out_metric_name, *cells)
+    rich.print(table)
+
+
+def _describe_quality(quality: TaskQuality | None, metric_name: str) -> str:
+    if quality is None or quality.metric_name != metric_name:
+        return "not measured"
+    return f"{'-' if quality.metric is None else format(quality.metric, '.3f')} ({quality.loss:.3f})"
 
 
 def _print_stoppages(status: ClusterStatus) -> None:

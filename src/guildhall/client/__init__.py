@@ -30,6 +30,7 @@ from guildhall.proofs.signatures import Signature
 from guildhall.schemas.operations import TICKET_HEADER, UPLOAD_SECONDS_PER_BYTE, get_traits
 from guildhall.schemas.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
 from guildhall.schemas.problems import AuthenticationError, SupersededError
+from guildhall.schemas.quality import Quality
 from guildhall.system.durable_files import replace_file_atomically
 from guildhall.transport.http import FailoverSession, QueryValue
 
@@ -132,6 +133,9 @@ class Client:
 
     def get_history(self, point_count: int | None = None) -> schemas.History:
         return self._call("GET", "/history", schemas.History, point_count=point_count)
+
+    def get_quality(self, point_count: int | None = None) -> Quality:
+        return self._call("GET", "/quality", Quality, point_count=point_count)
 
     def get_step(self, step: int) -> schemas.Step:
         return self._call("GET", f"/steps/{step}", schemas.Step)

@@ -242,6 +242,8 @@ class PendingStep:
             ).tobytes(),
             validation_loss=loss.mean if loss else None,
             task_losses=loss.task_losses if loss else (),
+            task_metrics=loss.task_metrics if loss else (),
+            untrained_losses=loss.untrained_losses if loss else (),
             weights_sha256=self._host_results[0].weights_sha256,
             checkpoint_sha256=None,
             workers=tuple(self._shards),

@@ -65,6 +65,7 @@ TRAITS_BY_OPERATION = {
     "POST /v1/months/{month}/settlement": Traits("bulk"),
     "GET /v1/months/{month}/settlement/preview": Traits("bulk"),
     "PUT /v1/pay-rules": Traits(subject="pay-rules"),
+    "GET /v1/quality": Traits("bulk"),
     "POST /v1/restore/reconciliation": Traits("bulk"),
     "POST /v1/restore/review": Traits("bulk"),
     "POST /v1/signed-checkpoints": Traits("bulk"),

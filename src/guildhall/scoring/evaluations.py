@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from guildhall.accounting.control.state import ControlState
-from guildhall.accounting.steps.held_out_loss import HeldOutLoss, summarize_losses
+from guildhall.accounting.steps.held_out_loss import HeldOutLoss
 from guildhall.accounting.steps.standings import LabelControls
 from guildhall.accounting.steps.validation_draw import (
     ValidationDraw,
@@ -24,6 +24,7 @@ from guildhall.dataplane.models import ModelState
 from guildhall.errors import UndefinedLossError
 from guildhall.formats.weights import Vector
 from guildhall.learning.curvature import CURVATURE_DIRECTION_COUNT, stack_directions
+from guildhall.learning.held_out_metrics import summarize_evaluations
 from guildhall.learning.label_products import StepRates, list_control_seeds
 from guildhall.learning.step_scoring import choose_scoring_subset
 from guildhall.learning.validation_pool import DrawEvaluation, DrawTotals, select_samples, split_draw
@@ -94,21 +95,18 @@ class HostEvaluations:
             samples = self._scoring.arena.share_value(select_samples(samples.value, draw))
         parts = await asyncio.gather(
             *(
-                self._queue.run_shared_job(Priority.NORMAL, jobs.compute_sample_losses, model, samples, rows)
+                self._queue.run_shared_job(Priority.NORMAL, jobs.evaluate_samples, model, samples, rows)
                 for rows in self._scoring.split_rows(len(samples.value))
             )
         )
-        sample_losses = np.concatenate([part.value for part in parts])
-        return summarize_losses(sample_losses, samples.value.tasks, len(control.manifest.model.tasks))
+        return summarize_evaluations(control.manifest.model, samples.value, [part.value for part in parts])
 
     async def verify_loss(self, step: int, model: Shared[ModelState], samples: Shared[Batch]) -> None:
         """Raise UndefinedLossError unless the model of step has a finite loss on a few of samples."""
         if self._is_assigned_to_host(step):
             rows = self._scoring.split_rows(len(samples.value))[0]
-            job = self._queue.run_shared_job(
-                Priority.NORMAL, jobs.compute_sample_losses, model, samples, rows
-            )
-            if not np.isfinite((await job).value).all():
+            job = self._queue.run_shared_job(Priority.NORMAL, jobs.evaluate_samples, model, samples, rows)
+            if not np.isfinite((await job).value.losses).all():
                 raise UndefinedLossError(f"the validation loss after {step=} is not finite")
 
     async def sketch_pool(self, control: ControlState, step: int, model: Shared[ModelState]) -> bytes:

@@ -9,6 +9,7 @@ from guildhall.accounting.records import ScoringSubset
 from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.accounting.steps.standings import LabelControls
 from guildhall.accounting.steps.validation_draw import DrawnRows, ValidationDraw
+from guildhall.backends.interface import SampleEvaluation
 from guildhall.data.batch import Batch
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
@@ -86,10 +87,10 @@ def evaluate_draw_rows(
     return evaluate_part(model, _copy_samples(samples, rows), parent.value.weights, part_weights)
 
 
-def compute_sample_losses(
+def evaluate_samples(
     model: FlatModel, state: Shared[ModelState], samples: Shared[Batch], rows: range
-) -> Floats:
-    return _get_evaluator(model, samples, rows).compute_sample_losses(state.value.weights)
+) -> SampleEvaluation:
+    return _get_evaluator(model, samples, rows).evaluate_samples(state.value.weights)
 
 
 def create_baseline(

@@ -9,6 +9,7 @@ import pytest
 from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, Status, decode_entries
 from guildhall.accounting.steps.validation_draw import EARLY_STEP_COUNT
+from guildhall.backends.interface import SampleEvaluation
 from guildhall.errors import InvalidInputError
 from guildhall.learning.scoring import compute_score
 from guildhall.ledger.keyspace import keys
@@ -18,6 +19,8 @@ from guildhall.scoring.evaluations import HostEvaluations
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.worker.updates import ShardUpdates
+
+UNDEFINED_EVALUATION = SampleEvaluation(np.array([math.nan]))
 
 
 @pytest.mark.parametrize("member_index", [None, 0])
@@ -81,7 +84,7 @@ def test_custom_model_without_a_loss_is_not_committed_between_held_out_measureme
         assert cluster.scheduler.run_until(lambda: cluster.checker.model_version > EARLY_STEP_COUNT, 120)
         version = cluster.checker.model_version
         with (
-            patch("guildhall.scoring.jobs.compute_sample_losses", return_value=np.array([math.nan])),
+            patch("guildhall.scoring.jobs.evaluate_samples", return_value=UNDEFINED_EVALUATION),
             patch.object(cluster.checker, "_check_commit"),
         ):
             cluster.scheduler.advance_time(10)
@@ -95,7 +98,7 @@ def test_custom_model_without_a_loss_is_not_committed_between_held_out_measureme
 def test_model_without_a_loss_begins_no_step_until_the_next_change():
     with simulate_cluster(Scheduler(seed=0), ClusterShape(client_count=0)) as cluster:
         cluster.scheduler.advance_time(3)
-        with patch("guildhall.scoring.jobs.compute_sample_losses", return_value=np.array([math.nan])):
+        with patch("guildhall.scoring.jobs.evaluate_samples", return_value=UNDEFINED_EVALUATION):
             cluster.scheduler.advance_time(20)
             leader = cluster.get_leader()
             cluster.scheduler.advance_time(20)

@@ -13,6 +13,10 @@ class HeldOutLoss(Struct, frozen=True, array_like=True):
     mean: float
     # The mean over each task's samples, in the manifest's order. A task without samples has 0.
     task_losses: tuple[float, ...]
+    # Each task's TaskKind.compute_held_out_metric, or None if its samples leave that undefined.
+    task_metrics: tuple[float | None, ...] = ()
+    # With task heads, the task_losses of new heads that ignore the text. They depend on the samples.
+    untrained_losses: tuple[float, ...] = ()
 
 
 def summarize_losses(

@@ -40,6 +40,8 @@ class Progress(Struct, frozen=True, kw_only=True):
     # Records change these from format versions 4 and 5 on.
     absences: Absences = {}
     veto_runs: Absences = {}
+    # Those of the latest measurement; see HeldOutLoss.
+    untrained_losses: tuple[float, ...] = ()
 
     @property
     def retained_versions(self) -> frozenset[int]:
@@ -78,7 +80,7 @@ def advance_progress(
     else:
         best = progress.best.add_measurement(version, losses)
         convergence = progress.convergence.add_measurement(version, losses)
-    return replace(progress, best=best, convergence=convergence)
+    return replace(progress, best=best, convergence=convergence, untrained_losses=record.untrained_losses)
 
 
 def describe_convergence(

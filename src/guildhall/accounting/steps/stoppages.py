@@ -28,7 +28,8 @@ def list_stopped_tasks(progress: Progress, control: ControlState, model_version:
             names &= get_omitted_task_names(member.profile.rules)
     convergence, best = progress.convergence, progress.best
     if convergence and best and model_version - control.first_model_version >= MIN_PLATEAU_STEP_COUNT:
-        rows = zip(model.tasks, convergence.losses, best.losses, compute_untrained_losses(model), strict=True)
+        untrained_losses = progress.untrained_losses or compute_untrained_losses(model)
+        rows = zip(model.tasks, convergence.losses, best.losses, untrained_losses, strict=True)
         names.update(
             task.name
             for task, loss, best_loss, untrained_loss in rows

@@ -15,6 +15,7 @@ from guildhall.api.reader import require_committed_step
 from guildhall.formats.weights import Checkpoint, encode_checkpoint
 from guildhall.ledger.export import stream_credit_export, stream_export
 from guildhall.ledger.training.training_state import load_training_state
+from guildhall.schemas.quality import Quality
 
 group = OperationGroup("models")
 
@@ -81,6 +82,18 @@ async def get_history(
     versions = select_versions(context.view.head.model_version, point_count)
     points = [await context.services.reader.get_history_point(context.view, version) for version in versions]
     return schemas.History(points, await _measure_step_rate(context, points[-1]))
+
+
+@group.add_operation("GET", "/v1/quality", READERS)
+async def get_quality(
+    context: RequestContext, point_count: Annotated[int, Meta(ge=2, le=MAX_HISTORY_POINTS)] = 128
+) -> Quality:
+    """Return each task's held-out loss and metric at up to point_count versions, and at each month's end."""
+    view = context.view
+    versions = set(select_versions(view.head.model_version, point_count))
+    versions.update(month.end_step for month in view.months if month.end_step)
+    points = [await context.services.reader.get_quality_point(view, version) for version in sorted(versions)]
+    return Quality(list({point.version: point for point in points if point.tasks}.values()))
 
 
 @group.add_operation("GET", "/v1/export", STAFF)

@@ -36,12 +36,12 @@ export async function fetchJson(path) {
 }
 
 // For values that are expensive or that rarely change. A failure is not cached.
-export function loadCachedValue(key, loadValue) {
+export function loadCachedValue(key, loadValue, lifetimeMs = CACHE_LIFETIME_MS) {
   if (!cachedValues.has(key)) {
     const value = loadValue();
     const evictValue = () => cachedValues.get(key) === value && cachedValues.delete(key);
     cachedValues.set(key, value);
-    value.then(() => setTimeout(evictValue, CACHE_LIFETIME_MS), evictValue);
+    value.then(() => setTimeout(evictValue, lifetimeMs), evictValue);
   }
   return cachedValues.get(key);
 }

@@ -40,14 +40,14 @@ export function createTrainingChart(points, width) {
 }
 
 // Returns multiples of a round interval from 0 up to maximum.
-function listTicks(maximum) {
-  const magnitude = 10 ** Math.floor(Math.log10(maximum / 6));
-  const interval = [1, 2, 5, 10].find((factor) => 7 * factor * magnitude >= maximum) * magnitude;
+export function listTicks(maximum, count = 6) {
+  const magnitude = 10 ** Math.floor(Math.log10(maximum / count));
+  const interval = [1, 2, 5, 10].find((factor) => (count + 1) * factor * magnitude >= maximum) * magnitude;
   const length = Math.floor(maximum / interval) + 1;
   return Array.from({ length }, (_, index) => Number((index * interval).toPrecision(6)));
 }
 
-function createLabel(x, y, anchor, text) {
+export function createLabel(x, y, anchor, text) {
   return createSvgElement("text", { x, y, "text-anchor": anchor }, text);
 }
 

@@ -19,6 +19,11 @@ export function formatTime(date, cooperative) {
   return `${date.toLocaleString(LOCALE, options)} (${timeZone})`;
 }
 
+export function formatDate(unixTime, cooperative) {
+  const options = { dateStyle: "medium", timeStyle: "short", hourCycle: "h23" };
+  return new Date(unixTime * 1000).toLocaleString(LOCALE, { ...options, timeZone: cooperative.manifest.time_zone });
+}
+
 export function formatAmount(cents, cooperative) {
   const decimalCount = cooperative.currency_decimal_count;
   if (decimalCount === null) return `${formatInteger(BigInt(cents))} minor units of ${cooperative.manifest.currency}`;

@@ -5,7 +5,7 @@ import { createBadge, getElement, setContent } from "./elements.js";
 import { REFUSAL_TEXTS, describeOutage } from "./errors.js";
 import { createTrainingBadge } from "./overview.js";
 import { PANELS, getPanel } from "./panels.js";
-import { formatRevenue, parseAmount } from "./revenue.js";
+import { describeInvalidAmount, formatRevenue, getPreviewMonth, parseAmount } from "./revenue.js";
 import { createFragment, getSelection, updateLinks } from "./selection.js";
 import { showSettlementControls } from "./settlement.js";
 
@@ -20,6 +20,7 @@ let refreshTimer;
 let decimalCount = 0;
 // The selected revenue when the field was last set or submitted. A refresh must not replace what the user types.
 let shownRevenue = null;
+let shownMonths = [];
 
 async function refreshDashboard() {
   clearTimeout(refreshTimer);
@@ -85,6 +86,7 @@ function showHeaders({ identity, cooperative, health, months }) {
   setContent("identity", `Signed in as ${identity.member_id ?? identity.role}`);
   showSettlementControls({ identity, cooperative, months, selection: getSelection() });
   decimalCount = cooperative.currency_decimal_count ?? 0;
+  shownMonths = months;
   showRevenue();
   getElement("members-card").hidden = identity.member_id !== null;
   getElement("dashboard").hidden = false;
@@ -162,12 +164,11 @@ getElement("revenue-form").addEventListener("submit", (event) => {
   const text = getElement("revenue").value.trim();
   const cents = parseAmount(text, decimalCount);
   const isValid = cents !== null || text === "";
-  const example = (12500).toFixed(decimalCount);
-  setContent("revenue-error", isValid ? "" : `Write the amount without thousands separators, such as ${example}.`);
+  setContent("revenue-error", isValid ? "" : describeInvalidAmount(text, decimalCount));
   if (!isValid) return;
   shownRevenue = cents?.toString() ?? null;
   clearCache();
-  changeSelection({ revenue: cents });
+  changeSelection({ revenue: cents, month: getPreviewMonth(shownMonths, getSelection().month) });
   refreshDashboard();
 });
 getElement("dashboard").addEventListener("click", ({ target }) => {

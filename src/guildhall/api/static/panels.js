@@ -9,6 +9,7 @@ import { loadBalance, loadExpectedShare, loadExplanation, loadMemberStatus } fro
 import { loadMembers } from "./members.js";
 import { createMetrics, createPauseNotice, createTrainingPanel } from "./overview.js";
 import { loadProfile } from "./profile.js";
+import { loadTaskHistory, loadTasks } from "./quality.js";
 import { getSelection } from "./selection.js";
 import { loadSettlement } from "./settlement.js";
 import { loadStep } from "./step.js";
@@ -26,6 +27,8 @@ class Panel {
     // The key of the selection that the content describes, or null while there is no content.
     this.contentKey = null;
     this.content = [];
+    // The data-key of the link that had the focus when the content was cleared.
+    this.focusedKey = null;
   }
 
   getKey(selection) {
@@ -38,7 +41,19 @@ class Panel {
     this.contentKey = null;
     // Keeping the height prevents the page from scrolling while the new content loads.
     this.element.style.minHeight = `${this.element.offsetHeight}px`;
+    if (this.element.contains(document.activeElement)) {
+      this.focusedKey = document.activeElement.dataset.key ?? this.focusedKey;
+      this.element.tabIndex = -1;
+      this.element.focus({ preventScroll: true });
+    }
     this.showContent(createNote("Not loaded yet."));
+  }
+
+  // If the new content lacks the link, as on the first or last page, the panel itself keeps the focus.
+  restoreFocus() {
+    const link = [...this.element.querySelectorAll("a")].find((each) => each.dataset.key === this.focusedKey);
+    if (document.activeElement === this.element) link?.focus({ preventScroll: true });
+    this.focusedKey = null;
   }
 
   // Shows nothing once signal is aborted. In an outage, dims the content and throws.
@@ -61,6 +76,7 @@ class Panel {
     this.contentKey = key;
     this.element.style.minHeight = "";
     this.showContent(content);
+    this.restoreFocus();
   }
 
   showContent(content = this.content) {
@@ -86,6 +102,8 @@ export const PANELS = [
   new Panel("training", createTrainingPanel),
   new Panel("health", createHealthPanel),
   new Panel("certificates", loadCertificates),
+  new Panel("tasks", loadTasks),
+  new Panel("task-history", loadTaskHistory, ["task"]),
   new Panel("members", loadMembers),
   createMemberPanel("member", loadMemberStatus),
   createMemberPanel("balance", loadBalance),

@@ -1,7 +1,7 @@
 // The revenue for which the amounts of a month that is not settled are previewed.
 
 import { fetchCachedJson } from "./api.js";
-import { formatDecimal } from "./format.js";
+import { formatCount, formatDecimal } from "./format.js";
 
 // One pattern per decimal separator; the other character may group thousands.
 const AMOUNT_PATTERNS = [
@@ -18,6 +18,22 @@ export function parseAmount(text, decimalCount) {
   const [, whole, fraction = ""] = AMOUNT_PATTERNS.map((pattern) => number.match(pattern)).find(Boolean) ?? [];
   if (whole === undefined || fraction.length > decimalCount) return null;
   return BigInt(whole.replace(/\D/g, "") + fraction.padEnd(decimalCount, "0"));
+}
+
+// Says why parseAmount refuses text.
+export function describeInvalidAmount(text, decimalCount) {
+  const example = (12500).toFixed(decimalCount);
+  if (/[^\d\s.,']/.test(text)) return `Write only the number, without a sign or a currency, such as ${example}.`;
+  if (!AMBIGUOUS_PATTERN.test(text) && /^\d+[.,]\d+$/.test(text)) {
+    return `Write at most ${formatCount(decimalCount, "decimal place")}, such as ${example}.`;
+  }
+  return `Write the amount without thousands separators, such as ${example}.`;
+}
+
+// A settled month has no preview, so the earliest other month stands in for it.
+export function getPreviewMonth(months, selectedMonth) {
+  const unsettledMonths = months.filter((each) => !each.is_settled).map((each) => each.month);
+  return unsettledMonths.includes(selectedMonth) ? selectedMonth : unsettledMonths[0];
 }
 
 // Returns a text that parseAmount reads as cents.

@@ -3,7 +3,7 @@
 import { createElement } from "./elements.js";
 
 const NUMBER_PATTERN = /^\d{1,15}$/;
-// The values become parts of API paths. entries is the first listed step, profile is a version,
+// All values but task become parts of API paths. entries is the first listed step, profile is a version,
 // and revenue is in the currency's minor units.
 const PATTERNS = {
   member: /^[a-z0-9][a-z0-9._-]*$/,
@@ -12,6 +12,7 @@ const PATTERNS = {
   step: NUMBER_PATTERN,
   entries: NUMBER_PATTERN,
   profile: NUMBER_PATTERN,
+  task: /^.+$/s,
 };
 
 // Returns a string for each key of PATTERNS, or null if the value is absent or malformed.

@@ -5,7 +5,7 @@ import { createBadge, createElement, createMetric, createNote, createTable, getE
 import { formatAmount, formatRange } from "./format.js";
 import { createMemberLink, searchMembers } from "./members.js";
 import { getPreviewPath, loadExplainedPreview } from "./preview.js";
-import { loadPreviewRevenue } from "./revenue.js";
+import { getPreviewMonth, loadPreviewRevenue } from "./revenue.js";
 import { listReductions } from "./wording.js";
 
 const COLUMNS = { Member: "name", Amount: "number" };
@@ -17,8 +17,8 @@ export function showSettlementControls({ identity, cooperative, months, selectio
   const select = getElement("month-select");
   if (select.value !== selection.month) select.value = selection.month;
   const unitPrefix = cooperative.currency_decimal_count === null ? "minor units of " : "";
-  setContent("revenue-label", `Expected revenue in ${unitPrefix}${cooperative.manifest.currency}`);
-  getElement("revenue-form").hidden = !months.some((each) => each.month === selection.month && !each.is_settled);
+  const previewMonth = getPreviewMonth(months, selection.month);
+  setContent("revenue-label", `Expected revenue in ${unitPrefix}${cooperative.manifest.currency} for ${previewMonth}`);
   getElement("settlement-search").hidden = identity.member_id !== null;
 }
 

@@ -24,6 +24,8 @@ from guildhall.errors import InvalidInputError
 if TYPE_CHECKING:
     from torch import Tensor
 
+# Sums over predictions. Those of two sets of samples add up to those of their union.
+MetricSums = NDArray[np.float64]
 HeadType = Literal["pooled", "pair", "token", "embedding", "vocabulary"]
 
 # The loss of this many targets in a text weighs as much as that of one label. A sample's loss is not divided
@@ -72,6 +74,8 @@ class TaskKind(ABC):
     option_names: tuple[str, ...] = ()
     # The key of measure_metric's result in the output of `model evaluate`, which omits a kind without one.
     metric_name = ""
+    # The name of compute_held_out_metric's result, which measures samples instead of whole documents.
+    held_out_metric_name = "accuracy"
     # Whether a prediction needs Document.text_pair.
     reads_text_pair = False
     # Samples pass through the model in chunks of about this size. Recorded dropout masks depend on it.
@@ -163,6 +167,14 @@ class TaskKind(ABC):
 
     def measure_metric(self, documents: Sequence[Document], inference: Inference) -> float:
         raise NotImplementedError
+
+    def sum_predictions(self, logits: NDArray[Any], readout: Readout, total_loss: float) -> MetricSums:
+        """logits is from compute_logits. total_loss is the sum of the losses of the readout's samples."""
+        return np.array([np.sum(logits.argmax(1) == readout.targets), len(logits)], np.float64)
+
+    def compute_held_out_metric(self, sums: MetricSums) -> float:
+        """The result is not finite if the metric is undefined for these samples."""
+        return float(sums[0] / sums[1])
 
     def average_probabilities(
         self, documents: Sequence[Document], inference: Inference

@@ -3,7 +3,7 @@
 from abc import abstractmethod
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from typing import Self
+from typing import Any, Self
 
 import msgspec
 import numpy as np
@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from guildhall.data.batch import Batch
 from guildhall.data.documents import Document, Sample
 from guildhall.data.hashing import derive_seed, hash_counter
-from guildhall.data.kinds.base import TARGETS_PER_LABEL, Inference, Readout, TaskKind
+from guildhall.data.kinds.base import TARGETS_PER_LABEL, Inference, MetricSums, Readout, TaskKind
 from guildhall.data.masking import get_mask_token
 from guildhall.data.readers.base import ProseReader
 from guildhall.data.tokenizer import load_tokenizer
@@ -35,7 +35,7 @@ class TokenPrediction(msgspec.Struct, frozen=True):
 
 
 class LanguageModel(TaskKind):
-    metric_name = "perplexity"
+    metric_name = held_out_metric_name = "perplexity"
     reader_type = ProseReader
     head_type = "vocabulary"
 
@@ -58,6 +58,12 @@ class LanguageModel(TaskKind):
         )
         readouts = (self.create_readout(batch, None) for batch in batches)
         return metrics.measure_perplexity((inference.run_readout(each), each.targets) for each in readouts)
+
+    def sum_predictions(self, logits: NDArray[Any], readout: Readout, total_loss: float) -> MetricSums:
+        return np.array([total_loss / readout.weight, len(logits)])
+
+    def compute_held_out_metric(self, sums: MetricSums) -> float:
+        return float(np.exp(sums[0] / sums[1]))
 
     @abstractmethod
     def create_queries(self, text: str) -> list[tuple[list[int], list[int]]]:

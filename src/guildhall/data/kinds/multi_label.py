@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import Self
+from typing import Any, Self
 
 import msgspec
 import numpy as np
@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from guildhall.data.batch import Batch, IntArray
 from guildhall.data.documents import Document
-from guildhall.data.kinds.base import BinaryKind, Inference, Readout
+from guildhall.data.kinds.base import BinaryKind, Inference, MetricSums, Readout
 from guildhall.data.readers.labels import LabelSetReader
 
 
@@ -22,7 +22,7 @@ class LabelSetPrediction(msgspec.Struct, frozen=True):
 
 
 class MultiLabel(BinaryKind):
-    metric_name = "micro_f1"
+    metric_name = held_out_metric_name = "micro_f1"
     reader_type = LabelSetReader
     min_label_count = 1
 
@@ -71,6 +71,10 @@ class MultiLabel(BinaryKind):
 
         is_predicted = self.average_probabilities(documents, inference).argmax(2)
         return metrics.measure_micro_f1(is_predicted, list(map(inference.reader.list_targets, documents)))
+
+    def sum_predictions(self, logits: NDArray[Any], readout: Readout, total_loss: float) -> MetricSums:
+        flags, expected_flags = logits.argmax(1), readout.targets
+        return np.array([2 * flags @ expected_flags, flags.sum() + expected_flags.sum()], np.float64)
 
     def _get_flags(self, samples: Batch) -> IntArray:
         return samples.targets[:, : len(self.task.labels)]

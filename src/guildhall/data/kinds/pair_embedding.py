@@ -48,6 +48,8 @@ class EmbeddingPrediction(msgspec.Struct, frozen=True, omit_defaults=True):
 
 class PairEmbedding(TaskKind):
     metric_name = "retrieval_accuracy"
+    # A held-out pair competes with its NEGATIVE_COUNT negatives, not with every other pair.
+    held_out_metric_name = "match_accuracy"
     reader_type = TranslationReader
     head_type = "embedding"
     option_names = ("languages",)

@@ -7,7 +7,7 @@ that position as a probability, so the loss does not depend on the score's unit.
 import math
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import Self
+from typing import Any, Self
 
 import msgspec
 import numpy as np
@@ -15,13 +15,15 @@ from numpy.typing import NDArray
 
 from guildhall.data.batch import Batch
 from guildhall.data.documents import Document
-from guildhall.data.kinds.base import BinaryKind, Inference, Readout
+from guildhall.data.kinds.base import BinaryKind, Inference, MetricSums, Readout
 from guildhall.data.kinds.text_pairs import TextPairKind
 from guildhall.data.readers.pairs import SCORE_STEPS, PairScoreReader
 from guildhall.errors import InvalidInputError
 
 # A constant prediction of evenly spread scores then has about the loss of a guess between two labels.
 LOSS_WEIGHT = 4.0
+# Relative to the mean square. A smaller variance is the rounding error of constant scores.
+MIN_RELATIVE_VARIANCE = 1e-12
 
 
 class ScorePrediction(msgspec.Struct, frozen=True):
@@ -29,7 +31,7 @@ class ScorePrediction(msgspec.Struct, frozen=True):
 
 
 class PairRegression(TextPairKind, BinaryKind):
-    metric_name = "pearson"
+    metric_name = held_out_metric_name = "pearson"
     reader_type = PairScoreReader
     option_names = ("score_range",)
 
@@ -80,3 +82,14 @@ class PairRegression(TextPairKind, BinaryKind):
 
         scores = [each.score for each in self.predict_documents(documents, inference)]
         return metrics.measure_pearson(scores, [each.score for each in documents])
+
+    def sum_predictions(self, logits: NDArray[Any], readout: Readout, total_loss: float) -> MetricSums:
+        """Return the matrix of the products of 1, the predicted score and the expected score."""
+        columns = np.stack([np.ones(len(logits)), np.tanh(logits[:, 1] / 2), readout.targets[:, 1]])
+        return np.asarray(columns @ columns.T)
+
+    def compute_held_out_metric(self, sums: MetricSums) -> float:
+        covariances = sums[1:, 1:] - np.outer(sums[0, 1:], sums[0, 1:]) / sums[0, 0]
+        if (covariances.diagonal() <= MIN_RELATIVE_VARIANCE * sums.diagonal()[1:]).any():
+            return math.nan
+        return float(covariances[0, 1] / np.sqrt(covariances.diagonal().prod()))

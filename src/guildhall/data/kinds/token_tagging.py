@@ -7,7 +7,7 @@ i, and 2 + 2 * i inside it. Special tokens, and tokens that continue a word, hav
 import math
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import Self, cast
+from typing import Any, Self, cast
 
 import msgspec
 import numpy as np
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from guildhall.data.batch import NO_TARGET, Batch, IntArray
 from guildhall.data.documents import Document
-from guildhall.data.kinds.base import TARGETS_PER_LABEL, Inference, Readout, TaskKind
+from guildhall.data.kinds.base import TARGETS_PER_LABEL, Inference, MetricSums, Readout, TaskKind
 from guildhall.data.readers.entities import EntityReader
 from guildhall.errors import InvalidInputError
 
@@ -36,7 +36,7 @@ class EntityPrediction(msgspec.Struct, frozen=True):
 
 
 class TokenTagging(TaskKind):
-    metric_name = "entity_f1"
+    metric_name = held_out_metric_name = "entity_f1"
     reader_type = EntityReader
     head_type = "token"
     min_label_count = 1
@@ -118,17 +118,37 @@ class TokenTagging(TaskKind):
             [inference.reader.create_example(each).spans or () for each in documents],
         )
 
+    def sum_predictions(self, logits: NDArray[Any], readout: Readout, total_loss: float) -> MetricSums:
+        # The gap between the positions of two samples ends an entity.
+        positions = (np.arange(len(logits)) + readout.rows).tolist()
+        entities, expected_entities = (
+            set(_list_entities(dict(zip(positions, tags.tolist(), strict=True))))
+            for tags in (logits.argmax(1), readout.targets)
+        )
+        total_count = len(entities) + len(expected_entities)
+        return np.array([2 * len(entities & expected_entities), total_count], np.float64)
+
     def _join_words(self, text: str, words: list[tuple[int, int, int]]) -> EntityPrediction:
-        """words has each start, end and tag. As in CoNLL's evaluation, an inner tag can start an entity."""
-        entities: list[Entity] = []
-        continuing_tag = None
-        for start, end, tag in words:
-            if tag == continuing_tag:
-                start = entities.pop().start
-            if tag:
-                entities.append(Entity(start, end, self.task.labels[(tag - 1) // 2], text[start:end]))
-            continuing_tag = tag + tag % 2 if tag else None
-        return EntityPrediction(entities)
+        """words has each start, end and tag."""
+        entities = _list_entities({index: tag for index, (_, _, tag) in enumerate(words)})
+        spans = ((words[first][0], words[last][1], label_index) for first, last, label_index in entities)
+        return EntityPrediction(
+            [Entity(start, end, self.task.labels[index], text[start:end]) for start, end, index in spans]
+        )
 
     def _get_tags(self, samples: Batch) -> IntArray:
         return samples.targets[:, : self.spec.sequence_length]
+
+
+def _list_entities(tags_by_position: dict[int, int]) -> list[tuple[int, int, int]]:
+    """Return each entity's first position, last position and label index.
+
+    As in CoNLL's evaluation, an inner tag can start an entity.
+    """
+    entities: list[tuple[int, int, int]] = []
+    for position, tag in tags_by_position.items():
+        if tag:
+            label_index, is_inner = divmod(tag - 1, 2)
+            continues = is_inner and entities and entities[-1][1:] == (position - 1, label_index)
+            entities.append((entities.pop()[0] if continues else position, position, label_index))
+    return entities
