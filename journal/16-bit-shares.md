@@ -71,3 +71,20 @@ The simulator no longer uses a finer unit than the product.
 Looking up the noise inside the rounding kernels, instead of writing it to a vector, changed the node's `create_update` from 1.19, 1.14 and 1.06 ms to 0.86, 0.94 and 0.81 ms with cold caches.
 The custodian's expansion went from 1.46, 1.36 and 1.34 ms to 1.17, 1.05 and 0.96 ms. OpenSSL computes 1.1 MB of the AES-CTR stream in 0.29 ms, and the same bytes as GCM in 0.14 ms.
 [The custodian's entry](custodian.md#measurements) has the effect on a whole step.
+
+## The design in release 0.5.0
+
+### The rounding and the mask
+
+A protected path has the `codec` `int16_shares`. Its rounding follows from the step's record, the entry's sample count and discount, and the node's noise:
+
+```text
+step_unit = the largest power of two up to step_rate * sqrt(max(1, 4096 / batch_size)) / 1024
+unit      = the smallest multiple of step_unit from deviation / min(1.5 * sqrt(sample_count), 8) on
+applied   = unit * round((update + noise) / unit)
+```
+
+`deviation` is that of the update's noise. The noise makes the rounding unbiased, and is raised to 0.625 units if a large discount leaves less. The rounding adds about 4% of the noise's variance for one sample, 0.4% for 10 and 0.1% from 29 on.
+An element is limited to 4,095 units without its noise, which is over 500 deviations. The supplementary noise is rounded to `step_unit`, and always exceeds every update's `unit`.
+
+The mask is the sum of three uniform integers of 15, 14 and 13 bits. Entries of earlier releases have the `codec` `float32`, and are recomputed with their 32-bit rounding.

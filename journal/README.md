@@ -2,6 +2,7 @@
 
 One entry per design decision: the problem, the options with their measurements, the failures and the choice.
 Figures describe the code at the time of the entry. The [manual](../README.md#documentation) describes it today.
+A last section named "The design in release 0.5.0" has the formulas and details that the manual leaves out.
 
 ## Learning and credit
 
@@ -10,19 +11,19 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Flat parameters](flat-parameters.md) | Running an ordinary `nn.Module` from one weight vector |
 | [Veto precision](veto-precision.md) | Float64 probe gradients, and float32 passes with a measured margin |
 | [Incentives](incentives.md) | Why random labels were paid after convergence, and the learning-rate decay against it |
-| [Convergence](convergence.md) | When training pauses by itself, and which version is the best |
+| [Convergence](convergence.md) | When training pauses by itself, and which version is the best. **Partly superseded** by [resumption without a quorum](resumption.md). |
 | [Resumption](resumption.md) | Resuming without a quorum, retrying failing members, and the end of group scheduling |
 | [Automatic quotas](automatic-quotas.md) | Growing a small cooperative's batch to the noise floor |
 | [Stopped training](stopped-training.md) | Reporting members and tasks that no longer train, and what the losses cannot show |
 | [Task rules](task-rules.md) | Omitting a task, exact totals, and why a total alone stalled training |
 | [Profile cost](profile-cost.md) | Fewer contributions for a member with many probe samples |
-| [Pay limits](pay-limits.md) | Discounts and the rate limit, their ablation, and what they cost honest members |
+| [Pay limits](pay-limits.md) | Discounts and the rate limit, their ablation, and what they cost honest members. **Partly superseded** by the [label test](label-test.md) and the [continuous settlement](continuous-settlement.md). |
 | [Strategies against the limits](strategies-against-the-limits.md) | Forged activations, collusion, reported digests, and what a lag costs |
 | [Pay with periods](period-pay.md) | Why early and long periods underpay, the bounds on them, and one budget for all distant members |
-| [Sample inspection](sample-inspection.md) | Finding repeats from activations, and the earlier test for wrong labels |
+| [Sample inspection](sample-inspection.md) | Finding repeats from activations, and the earlier test for wrong labels. **Partly superseded** by the [label test](label-test.md). |
 | [Label test](label-test.md) | Finding wrong labels from one dot product, for protected members too |
 | [Label smoothing](label-smoothing.md) | What it gains, and why it is not the default |
-| [Protected contributions](protected-contributions.md) | Shares without a modulus, session keys, and scores from dot products |
+| [Protected contributions](protected-contributions.md) | Shares without a modulus, session keys, and scores from dot products. **Partly superseded** by [16-bit shares](16-bit-shares.md) and the [noise floor](noise-floor.md). |
 | [16-bit shares](16-bit-shares.md) | The unit, the mask's shape, norms below the rounding error, and a disclosure through the sum's last digits |
 | [Custodian](custodian.md) | One answer per step, processes instead of threads, and why no seeds are sent ahead |
 | [Sampled probe checks](sampled-probe-checks.md) | How a protected node checks the service's probe results with 4% of its CPU time |
@@ -67,7 +68,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Simulator](simulator.md) | Running production coroutines on virtual time |
 | [Fault campaign](fault-campaign.md) | Faults on ten machines: 76 before optimization and 54 after it |
 | [Consent and certificates](consent-and-certificates.md) | Decoding a visit's words, and where renewal and expiry are decided |
-| [Minimum group](minimum-group.md) | What two model versions reveal of a step, and how small steps were withheld |
+| [Minimum group](minimum-group.md) | What two model versions reveal of a step, and how small steps were withheld. **Superseded** by the [noise floor](noise-floor.md). |
 | [Noise floor](noise-floor.md) | Supplementary noise instead of withheld steps, and the norm limits that hide a newcomer |
 | [Library assumptions](library-assumptions.md) | Where Python, uvicorn, PyTorch and float32 behaved differently than assumed |
 | [Strict fault tests](strict-fault-tests.md) | Restoring loosened checks, and running the regression tests on the release that had the faults |
@@ -105,24 +106,25 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Service overhead](service-overhead.md) | The CPU time and latency of requests and commits |
 | [Host arena](host-arena.md) | Shared memory and one scoring queue, each change's gain, and the CPU roofline |
 | [Restricted hosts](restricted-hosts.md) | Address-space limits, CPU quotas, proxies, ARM, and the storage of a local cluster |
-| [Settlement rule](settlement-rule.md) | Pay in converged and paused months, the operator's adjustments, and the breakdown |
+| [Settlement rule](settlement-rule.md) | Pay in converged and paused months, the operator's adjustments, and the breakdown. **Superseded** by the [continuous settlement](continuous-settlement.md). |
 | [Continuous settlement](continuous-settlement.md) | Step weights, same-step comparison, partial months and memorized rows |
-| [Strategies against the settlement](strategies-against-the-settlement.md) | Short months, joiners after convergence, forced pauses, and counting near repeats once |
+| [Strategies against the settlement](strategies-against-the-settlement.md) | Short months, joiners after convergence, forced pauses, and counting near repeats once. **Partly superseded** by the [continuous settlement](continuous-settlement.md). |
 | [Worker failures](worker-failures.md) | Results that outlive their scorer, forks beside a thread, and descriptor reserves |
 | [Near-ties](near-ties.md) | Why the float64 replay rejected correct gradients of a max-pool, and how it decides them |
 | [Collective](collective.md) | The sum between hosts, and why the slowest host limits the rate |
 | [Catching up](catch-up.md) | A replayed backlog of missed samples, and its bounds |
 | [Periods](periods.md) | Fresh, larger visits for distant members, one estimate, and the profile on 32 hosts |
 | [Step deadline](step-deadline.md) | Closing steps without stopped nodes, and how one slow step caused the next |
-| [Late members](late-members.md) | Why constant lags underpaid distant members, and alternating halves |
-| [Relay tree](relay-tree.md) | Star against tree, and the serial part of a step |
+| [Late members](late-members.md) | Why constant lags underpaid distant members, and alternating halves. **Superseded** by [periods](periods.md). |
+| [Relay tree](relay-tree.md) | Star against tree, and the serial part of a step. **Superseded** by the [collective](collective.md). |
 | [Step barrier](step-barrier.md) | A trace of one step on 256 cores, and the reorderings that gained nothing |
 | [4,000 members on many machines](many-machines.md) | A step on 256 cores, the directions that each host computes, and the gaps with power loss |
 | [The leader's cost](leader-cost.md) | Planning, routes and epochs at 4,000 members |
 | [Member assignment](member-assignment.md) | Equal member counts against measured costs and speeds |
-| [Regions and staleness](regions-and-staleness.md) | Regional routes against overlapping traversals, at 80 ms round trips |
+| [Regions and staleness](regions-and-staleness.md) | Regional routes against overlapping traversals, at 80 ms round trips. **Partly superseded** by [periods](periods.md). |
 | [Step rate](step-rate.md) | The remaining distance from the roofline, with AVX-512 and with AVX2 |
 | [Measurements for release 0.3](measurements-0.3.md) | Every run on one machine: other models, MiniLM, one slow member and the internet |
+| [Measurements for release 0.5](measurements-0.5.md) | Every run beside release 0.4.0, faults, many machines and the ledger at scale |
 | [Measurements behind the manual](measurement-details.md) | The full tables for pay, disclosure and scoring, and the tolerances of the checks |
 | [Large models](large-models.md) | A calculation of what 100 million parameters would need |
 | [One dialect per file](one-dialect-per-file.md) | Using a CSV row only if all dialects that fit its file agree on it |

@@ -66,3 +66,40 @@ overloaded (load average 94 to 222), so these runs say little about a dedicated 
 | Edit p99, from 40 edits per run | 121 to 765 ms | 100 ms |
 | API server CPU time per request | 1.9 to 2.1 ms | |
 | Time to 503 with two of three replicas paused | 2.0 s | 2 s |
+
+## The design in release 0.5.0
+
+### Consistency and retries
+
+Each request makes one linearizable read of the ledger, so model versions and balances never go backward, even across servers and
+clients, and a revoked token fails everywhere at once. A server that cannot read the ledger returns 503 after about 2 seconds, or
+somewhat later across regions.
+
+A write that ends in 503 or a timeout may still take effect, at most once. Repeat it unchanged:
+
+| Write | An identical retry |
+| --- | --- |
+| Profile edit | returns the same receipt, even after later edits; other rules for that `base_version` get 409 |
+| Settlement, payout, payment, skill | returns the same response; another revenue, reference or probe gets 409 |
+| Admission, removal, node revocation, sample limit, pause, policies, pay rules, adjustment, validation and held-out sets | sets the same state again, unless a later write has [superseded it](#tickets) |
+| Certificate renewal | issues another certificate. The one named by `current_serial` and the last 16 that were renewed from it stay valid, until one of those is renewed. |
+| Token issue | issues another token; revoke the one whose response was lost |
+| Node enrollment | gets 401 if the first attempt consumed the token; enroll again with a new one and `replace_existing` |
+
+### Tickets
+
+An attempt that timed out can still be on its way when you make the opposite decision. A ticket keeps it from overriding that decision.
+The writes in the table's third row and enrollments need a ticket, and get 428 without one. The client and the commands supply it. Over plain HTTP,
+request one ticket for each write, and send it with the number of the attempt:
+
+1. `POST /v1/tickets` returns `{"ticket": "TICKET"}`.
+2. Send the write with the header `Guildhall-Ticket: TICKET.1`, its first retry with `TICKET.2`, and so on.
+
+Once a write has succeeded, even one that changed nothing, every attempt with an earlier ticket or number gets 412 if it concerns the same setting, membership, node or adjustment.
+After 412 on a first attempt, repeat the write with a new ticket, as the client does. A first attempt gets 409 instead if a copy of it, such as one that a proxy resent, took effect, or if more than 16 later writes have succeeded.
+After that, or after 412 on a retry, an earlier attempt may have taken effect and been overridden, so read the state before you decide.
+
+A profile edit is ordered by its `base_version`. It needs a ticket (`uses_ticket=True`) only so that repeating the current version, also with a ticket, can cancel it.
+
+A certificate renewal is ordered by its `current_serial`, so its ticket is optional too.
+With or without a ticket, no write takes effect after its token has been revoked.

@@ -44,3 +44,28 @@ A step takes about twice as long and half as many are needed, so every run took 
 | **Stored policies keep their number** | The operator of a small cooperative runs one command, which the changelog names. |
 
 The recorded policy therefore selects the rule, in the audit and in the reference checker.
+
+## The design in release 0.5.0
+
+### Quotas
+
+Your **quota** is the number of samples that you supply in each step. The step's samples are divided in proportion to the members' data, and where that is uneven among members of one size, the remaining samples rotate among them.
+By default, a step has 32 samples per member, up to `target_batch_size`. In a small cooperative it grows to the samples of the [noise floor](../docs/privacy.md), which are 1,024 for the default models:
+
+| Members | Samples per step | Equal share | Largest quota |
+| --- | --- | --- | --- |
+| 3 | 513 | 171 | 256 |
+| 6 | 1,026 | 171 | 256 |
+| 16 | 1,024 | 64 | 192 |
+| 64 | 2,048 | 32 | 96 |
+| 400 | 4,096 | 10 | 32 |
+
+The equal share grows to at most a quarter of the median member's rows. A [`max_quota`](../docs/configuration.md#training-policy) in the policy replaces these rules by a fixed bound.
+Three further limits apply:
+
+- Until the operator has verified the size of your data, your quota is no larger than the equal share. A larger member therefore earns more only after [`member limit`](../docs/administration.md).
+- If several nodes report the same rows, in any order, those rows count only for the node that reported them first. It stays the first if it sorts its rows, loses them for a while or is replaced by another node of its member,
+  and if it keeps its files through a model change.
+- A small dataset gets a small quota, so that its rows are used at most twice as often as a typical member's. If even the smallest quota would use them more often, your updates are discounted instead.
+
+The first steps pay most, so a new cooperative waits until every member with an enrolled node has reported its size. It stops waiting once no further agent has connected for a minute. If the members will start further apart than that, the operator should pause training until all have connected.

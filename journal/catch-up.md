@@ -40,3 +40,14 @@ We first left out `slow_nodes`, as a lasting condition. In the simulator, three 
 With that reason included it supplies exactly 100%.
 
 Absences before a member's first visit also counted at first. The order in which agents connect then changed the quotas of the first steps, and two runs that should give identical models did not.
+
+## The design in release 0.5.0
+
+### If you miss a step
+
+Once you have begun to train, the examples of a visit that was skipped as `absent`, `late`, `unresponsive`, `slow_nodes` or `no_custodian` join your **backlog**. Your next visits are up to a quarter larger
+until you have supplied them, so a brief delay costs you nothing. The backlog holds the examples of at most 64 steps, or of one visit if your period is longer, and an entry that is skipped as `model_change`, `unconfirmed` or `unreviewed` clears it.
+
+A `max_update_norm` rule sees those larger updates, so keep its limit at least a quarter above your usual norm.
+Catching up never makes a protected node's visit larger than half of its rows, and never raises a step's [noise floor](noise-floor.md#the-noise-floor).
+In a cooperative of fewer than about nine members with noise, the largest of them therefore cannot catch up.

@@ -62,3 +62,11 @@ With PyPI's torch 2.14.1, compiling MiniLM aborted in 2 of 2 runs: LLVM mapped c
 memory manager, which reserves all sections together, but it aborts too ("All memory must be pre-allocated"), for example on softmax. The large
 code model works. Against the small one, a forward pass took 2% longer with static relocation and 5% with position-independent code, and gradients the
 same time (medians of 80 alternating runs).
+
+## The design in release 0.5.0
+
+### Precision and checks
+
+Verdicts equal those of a float64 evaluation, and scores are within 2e-7 of the same [estimate](../docs/pay.md#scores) in float64. Compiled code is [compared periodically](#choice) with eager execution, and if they differ,
+the uncommitted steps are repeated, and all workers of that host evaluate eagerly until they restart.
+A measurement within a safety margin of a rule's limit is repeated in float64. That margin comes from a measurement, and is not a proven bound.

@@ -4,7 +4,7 @@
 
 Under version 2 of the smoothed rule, one step could change any amount by any amount. One step after a failover took a departed member from 20% to nothing,
 a member that trained alone took up to 4.6 times its share, and an honest joiner earned 14 to 120% of a founder's pay per sample. Two releases answered with rules on who may cause a step, and each had new gaps.
-Version 3 makes the steps harmless instead. [Settlement formulas](../docs/settlement-formulas.md) defines it.
+Version 3 makes the steps harmless instead. [Settlement formulas](#the-formulas-of-version-3) defines it.
 
 Version 2 had five jumps: a month with one step took the largest multiplier, that step decided who counted as a member, a month entered the twentieth whole,
 one sample could move a median to the next member, and a member's rate was compared with steps that it had no part in.
@@ -101,3 +101,123 @@ With 400 members it took 2.5 s or more for one, and 5.5 to 8.1 s for twelve. All
 The arithmetic alone takes 0.07 s for three months of 400 members. Keeping the states of month ends on the replicas would remove the replays, and is not built.
 
 A treasurer may not read update norms, so its export states their sums at each month end, and its audit lists them as unverified.
+
+## The design in release 0.5.0
+
+### The formulas of version 3
+
+```text
+score = round(1e9 * (validation_loss(weights) - validation_loss(weights + update)))
+```
+
+`weights` is the model at the start of the step, and `update` is that member's update alone, exactly as applied. A score is limited to 1e12 in either direction.
+By default it is an [unbiased estimate](../docs/pay.md#scores) of the formula, and a protected member's score is [another estimate](protected-contributions.md#scores-and-pay-limits).
+
+### Amounts
+
+"Cents" are the minor units of the cooperative's currency: 100 per USD, 1 per JPY, 1,000 per KWD. Revenue may be up to 10^30 cents.
+
+1. The month's settlement rule gives each member a weight. The operator's last [adjustment](../docs/treasurer.md#discount-or-exclude-a-member) of the member changes it to `weight * (100 - discount_percent) // 100`.
+2. Each member receives `revenue_cents * weight // total_weight`.
+3. The remaining cents go one each to the members with the largest remainders. Ties go to the lower `member_id`, in ASCII order.
+4. If no weight is positive, the whole revenue is recorded as `unallocated_cents`, for the cooperative to decide on.
+
+In both rules, `n` is an entry's number of samples without the excluded ones, and `paid` is `n * (1000 - discount + norm_discount)`.
+`max_rate_percent` comes from the [pay rules](../docs/pay.md#discounts) of the last step before the month's end, and the settlement's `excess_scores` lists the weight that this limit removed.
+
+### Steps
+
+```text
+w             = min(1000, ceil(1000 * (3/2 * sum of applied n / batch_size)^2))
+average_quota = 1000 * batch_size // number of entries whose reason is not no_data
+excess        = w * score - w * paid * (sum of scores) // (sum of applied paid)
+norm_ratio    = min(5000, floor(1000 * square / upper median of the applied entries' square))
+```
+
+`square` is `update_norm^2 / n`. It and `norm_ratio` are computed in float64, and `norm_ratio` is 1000 if the median is 0.
+A month's `W` is the sum of its `w`, and its `Q` is the sum of `w * average_quota`. Each member has these sums over the month:
+
+| Sum | Term | Over the member's |
+| --- | --- | --- |
+| `enrollment` | `w * average_quota` | entries |
+| `applied_W` | `w` | applied entries |
+| `applied`, `vetoed` | `w * paid` | applied entries, and vetoed entries |
+| `net_excess`, `absolute_excess` | `excess`, and its absolute value | applied entries |
+| `magnitude` | `w * paid * (sum of absolute scores) // (sum of applied paid)` | applied entries |
+| `norm` | `w * paid * norm_ratio // 1000` | applied entries |
+
+### Values in one month
+
+`band(x, p)` takes the place of a median, which one sample can move from one member to the next. Sort the members by `x`, and give each `applied` votes.
+`band(x, p)` is the mean of `x` over the votes from `p` to `p + 20` percent, rounded down.
+
+```text
+divisor    = max(applied, 10^15 * magnitude // max(1, 10^15 * (sum of magnitude) // (sum of applied)))
+rate       = 10^15 * (sum of w * score over all members) // (sum of applied) + 10^15 * net_excess // divisor
+median     = band(rate, 40)
+noise      = 3000 * (10^15 * (absolute_excess - |net_excess|) // divisor) // isqrt(1000 * max(1000, applied_W))
+deviation  = max(noise, band(noise, 40), band(|rate - median|, 40))
+tolerance  = max(deviation, |median| // 3)
+scale      = max(|median|, 5 * deviation)
+ignored    = clip(min(0, median - tolerance) - rate, 0, 10 * tolerance)
+difference = rate + ignored - clip(rate, median - tolerance, median + tolerance)
+value      = applied * max(0, 1 + difference / (scale - tolerance)), or applied if scale is 0
+novelty    = min(1, 5 * g / band(g, 10))^2, where g = 10^15 * norm // applied, or 1 if the band is 0
+value      = floor(novelty * min(value, max_rate_percent / 100 * (applied + vetoed)))
+```
+
+`divisor` scales down the differences of a member whose steps had larger scores than the whole month.
+In the band of `|rate - median|`, no member has more votes than a quarter of all others' together. The term `ignored` keeps a moderately negative rate from costing more,
+because a new member's scores are especially noisy after convergence. `novelty` finds no repeats in a member that supplies more than about a fifth of the samples.
+
+### Combining the months
+
+Take the months with a positive `W`, from the one being settled backward, while `multiplier` is positive.
+
+```text
+size       = min(1, W / 100000, sum of applied / (100 * sum of applied paid in all steps until the month's end))
+multiplier = 3 - sum of the later months' size
+paid_W     = W in the latest month, and clip(100000 - sum of the later months' W, 0, W) in the others
+period     = sum(paid_W * enrollment / Q) * (Q / W of the latest month)
+weight     = ceil(period * sum(multiplier * value) / sum(multiplier * enrollment))
+```
+
+A member that trains alone for 600 steps after 300 shared ones gains at most 15% among six or more equal members, up to 40% among three, and up to 46% among two.
+A month has size 1 if it has 100 full steps and a tenth of all samples so far. Where most members are absent for good, every step has a small `w`, and 100 full steps take many more steps. The operator should remove such members.
+
+### The bound on one step
+
+In [2,000 random histories](bugs/pay-varied-by-chance.md#continuity) of 2 to 20 members and at least 100 steps, up to five steps were added, removed, lost in a restore or moved to another month.
+In 99% of each kind of change, no member's share moved by more than 0.6% of the revenue per step, and the largest move was 6%. A test checks 60 other histories against 7%. Steps with several times the usual batch count that many times.
+
+That bound does not hold for every history. One step is a hundredth of the shortest paid period, so it moves about `R` percent if a member that joins or departs is worth `R` times all others together.
+One step moved 29% when the only other member was small and repeated its rows. A single huge score can also move its member's value between nothing and the rate limit.
+
+### Earlier releases
+
+A settlement records its `rule_version`, which is 3. Settlements of versions 1 and 2 stay final, and the audit reproduces them with [their rule](settlement-rule.md#the-formula-of-versions-1-and-2).
+The first preview, settlement or breakdown that counts steps of an earlier release reads all of those steps, about 3,000 per second at 400 members, and stores their sums. If the request times out, repeat it; the server continues where it stopped.
+
+Entries from release 0.1.0 have no sample counts, and their `w` is 0. If a ledger has only those, the latest month in which any member's credit exceeded its penalty is counted instead, under the monthly rule.
+
+### The monthly rule
+
+A member's weight is its credit minus its penalty in the month, or 0 if that is negative. With `applied` and `vetoed` as plain sums of `paid`, its rate is `weight / applied`.
+The weight is limited to `floor(max_rate_percent / 100 * median_rate * (applied + vetoed))`. For `median_rate`, sort the members with a positive rate by it and then by `member_id`, and take the one at which their `applied` reaches half of the total.
+
+This rule has three drawbacks. A paused month's revenue stays unallocated, a single step can decide a month, and once the model has stopped improving, members with equally good data receive very different amounts.
+
+### Fields of a breakdown
+
+`reference_cents` is what a member that was always enrolled would receive if all members had the average quota, the median rate and no loss. Subtracting each line's `cost_cents` gives exactly `amount_cents`, and a negative cost is a gain.
+
+| `kind` | `code` |
+| --- | --- |
+| `veto` | The rule type. `subject` names the skill or task. |
+| `absence` | The reason of the skip, `not_enrolled`, or `caught_up`, which is the gain from [samples supplied later](catch-up.md#if-you-miss-a-step) |
+| `quota` | `data_size`, `duplicate_dataset` or `unverified_size` |
+| `discount` | `small_dataset`, `wrong_labels`, `repeats`, `copies`, `validation_overlap`, `memorized_rows` or `large_updates`. The cause is inferred from the entries. |
+| `excluded_tasks`, `score`, `rate_limit`, `adjustment`, `scaling`, `unsampled` | The same as `kind` |
+
+If a month has more than 30,000 steps, the breakdown reads only a sample of them, and `is_sampled` is true. Step counts are then estimates, and the line `unsampled` holds what the sample cannot attribute.
+A treasurer may not read profiles, so its breakdown has no `subject`. That is also omitted for rarely used versions of a profile that was edited very often.

@@ -1,5 +1,7 @@
 # Convergence: when training pauses, and which version is the best
 
+**Partly superseded** by [resumption without a quorum](resumption.md). The pause and the best version remain.
+
 ## Problem
 
 A cooperative with real text overfits after a few hundred steps. Training went on, `model export` wrote the latest version, and
@@ -90,3 +92,13 @@ event in its first step; the test on a running cluster found it.
 
 A replica used to expire versions relative to etcd's head. One that lags could then delete a version before it learned that
 this was the best, so it now expires nothing beyond its own committed state.
+
+## The design in release 0.5.0
+
+### The best version
+
+`guildhall model export` writes the best version, unless you pass `--latest` or `--version`. Versions are compared by the relative change of each task's held-out loss, and a rise counts more than a fall, so the best
+version need not have the lowest `validation_loss`. After version 128, only every 16th version is measured and can become the best.
+
+No [retention policy](../docs/operations.md#retention) deletes the best version. A model change or another held-out set starts a new comparison,
+and the best version up to then is kept as well.

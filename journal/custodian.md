@@ -64,3 +64,26 @@ from 2.13 to 1.51 s after a crash, and from 3.29 to 2.67 s after a pause or a pa
 Those runs were invalid. A repetition of one failed only the check of the validation draw's size, which then had a bug.
 
 The worst case is two steps and about 1.3 s: the step in progress is lost, because a share that a standby could open too might enter two sums. So the target of 2 s plus one step holds only for steps of up to 0.7 s.
+
+## The design in release 0.5.0
+
+### When a protected member trains
+
+A protected member trains in a cooperative of any size, whatever the others veto. Its node needs as many rows as the [lowest floor](noise-floor.md#the-noise-floor) has samples, and twice as many as a visit uses. With fewer, it logs that and does not train.
+
+Protected members are skipped as `no_custodian` while no custodian process answers. A bad share, a wrong `custodian_key` or an unmet [`min_member_count`](noise-floor.md#demand-a-number-of-members) skips only that member.
+The other members keep training, although one step waits for a failed process.
+A worker that reaches no custodian process for 8 s while others do is left out until it reconnects, which aborts the steps in flight once.
+
+When the active process dies, pauses or is cut off, the workers notice within about a second, and the unfinished steps are repeated with a standby. Without a standby, or before an epoch has committed a step, those steps skip the protected members instead.
+A process checks shares in up to one child process per core. If a child dies or stops, its shares are checked again within the step.
+A process that is alive must release a step's sum within about 2 s plus a typical visit and 3 ms per share of the stand-in.
+
+A bad share never aborts a step, and a sum that is released for a step which is then aborted credits nobody. A sum that differs from its members' fingerprints is not applied:
+the protected members are skipped as `no_custodian`, and the others keep training.
+
+### Traffic and CPU time
+
+Protected members train [several times slower](../docs/performance.md) than consenting ones.
+With the small model, a visit downloads about 280 KB plus 147 KB for each skill in the member's rules, and uploads 282 KB unless it is vetoed.
+The custodian receives 28 bytes per parameter from each host of workers in every step, which is 3.9 MB for the small model. On an AMD Zen 3 machine, [2,000 shares](../experiments/custodian_throughput.py) took it 2.3 s with one thread of the processor, 0.4 s with 8 and 0.3 s with 16.

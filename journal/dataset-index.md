@@ -71,3 +71,50 @@ One run of `python -m experiments.large_node`: 20 GB of JSON Lines, the `hashing
 | To the complete index of 102 million samples, 1.7% of the data | 582 s |
 | From an append of 100 MB to its ledger event | 4.8 s |
 | Reading 10 random samples, median | 2.8 ms |
+
+## The design in release 0.5.0
+
+### An agent's dataset
+
+A name with `*` or `?` is a pattern, in which `[0-9]` is a set of characters. In a path with such a name, so is a name with a range, as in `2027-0[1-6]/*.csv`.
+A name that has existed is always literal, even after you remove its file or directory. The agent records such names in `data_directory`.
+
+Within a directory or pattern, the agent ignores other extensions, names that begin with `.` or `_`, and the trash and snapshot directories of file servers,
+such as `#recycle`, `@Recycle`, `$RECYCLE.BIN` and `~snapshot`. It indexes the files in the background, and trains on what is indexed so far. It leaves out:
+
+- rows that repeat the task, target and texts of another row in any of its files, apart from letter case and spacing;
+- invalid rows, and a file that is mostly invalid or cannot be read;
+- rows without a label, unless the model has a task for unlabelled text.
+
+`guildhall node data --config FILE` shows how far indexing has progressed, and how many rows are used and left out. With `--left-out`, it lists each invalid, rejected or unlabelled row.
+
+A rule that excludes the default task, or any task of a model with [other kinds](task-files.md#other-kinds-of-task), also excludes rows that have a blank target and no `task` column, and a language model's lines with tabs. In JSON, a missing `label` counts as blank, so give unlabelled text `"task": ""`.
+
+**The files of a transactional table are refused**, here and in validation sets and probes, because they keep rows that
+the table has deleted or replaced. Export the current rows to another directory. Tables such as Delta Lake, Iceberg and Hudi are recognized by their marker files. A table whose metadata is stored elsewhere is not recognized.
+
+### Changing the files
+
+The agent notices appended rows and new files within seconds, or within an hour if the data keeps growing. If you edit or remove a file, change its dialect, or change the first item in `paths`,
+it indexes everything again. To [verify earlier entries](../docs/profiles.md#verify-an-entry) after an edit or removal, you need a copy of the old files and index.
+
+**Once you have removed a row or a file, or saved `paths` without it, no visit that begins afterward uses it.** Each visit compares
+what it reads with the file. The agent also compares all files with the index before it reports their size, and then every 2 seconds plus four
+times the duration of that comparison. Three kinds of change are noticed only then:
+
+- a change of a CSV header, or a continuation of a last line that had no line break (in a compressed file, only when the new rows are indexed);
+- a directory that becomes a transactional table;
+- an edit of a compressed file that also grows, if the last 1 MiB of its indexed bytes stay the same and at the same offset.
+
+### The index
+
+Each node has its own index in `data_directory`, and only its agent writes to it. For uncompressed text files, it takes 8 bytes per row plus about 1% of the data. Compressed files, Parquet, Arrow,
+TMX and JSON arrays have no random access, so it holds a compressed copy of their text. **Protect the index like the data.**
+
+A running agent erases that copy when you edit or remove the file. That takes about an hour if no file remains, and up to an hour in the index of an
+earlier model or first path. Those indexes keep their row order, so their entries still verify. So do the last 8 that were rebuilt after an upgrade or a change of dialect,
+because `paths` no longer selected an existing file, or because a whole directory was missing or empty, as that of an unmounted volume is.
+
+If you delete the index, the agent rebuilds it. But only the index records the order in which rows were added to several files, and without that
+order you cannot verify earlier entries. `data_directory` also holds the node's [noise key](noise-floor.md#the-noise-floor), which cannot be rebuilt.
+Subdirectories with 64-character names hold indexes from release 0.1.0, which are needed only to verify that release's entries. The agent erases their tokens within an hour when a file changes or leaves its `paths`.

@@ -81,3 +81,41 @@ that was just received, and needs only entries. The next 12 rejoins took 0.9 to 
   change, the first commit came a median of 4 to 7 s, and at most 12 s, after the last fault.
 - One further soak run was abandoned: it had killed the supervisor's `etcd --version` check instead of a member.
 - The soak has no partitions, which `tests/faults` covers, and it does not drop etcd's unsynchronized writes.
+
+## The design in release 0.5.0
+
+### The guard
+
+No etcd member is started twice, so Raft never relies on a disk that may be outdated. While the other replicas are committing, a returning replica replaces its etcd member
+with a new, empty one. Members are removed one at a time, so a quorum is always a majority of the replicas. If no replica is committing, one of them
+coordinates the start of a new etcd cluster, which is called a *generation*:
+
+1. One replica more than a majority stop their members and durably promise to join no earlier generation. Each verifies its data and reports its last log entry.
+2. The coordinator confirms that all of them are still stopped, so no earlier generation can commit.
+3. It compares their databases. One that differs from the majority counts as corrupt, and in a tie the one with fewer records does.
+4. The intact replica with the latest log starts the new cluster. Nothing commits until a majority holds that log.
+
+Before the first generation of a new or restored ledger, all replicas store a random ledger ID. A disk with another ID counts as empty in a recovery, and its replica does not rejoin.
+Two ledgers that a release before 0.4.0 restored from one backup share their ID. Once one has committed under 0.4.0, a later log that such a release left on the other counts as empty too.
+
+A committed entry is on a majority of the replicas, so at least two of the reporting replicas stored it. If one of their disks is damaged, the other still
+has the entry, and by Raft's log order so does the latest log. This argument has three limits:
+
+- A disk that was rolled back looks like that of a replica that is merely behind. So does a log whose last records were zeroed, if they were written within half a second of a crash.
+  If more disks are damaged than the table allows and one of them was rolled back, entries can be lost. A disk counts as damaged until its replica has rejoined.
+- Two databases are compared only at their latest revisions, and only if one log contains the other's last entry. Otherwise a record that corruption hides goes undetected.
+- Resuming a virtual machine from an old *memory* snapshot is not detected. Restore only its disk.
+
+The ledger pauses after a rollback if a replica's disk or a running service process remembers a later commit. Each replica records one twice a second, `ledger replace` keeps it unless you pass `--force`, and a recovery
+waits for a log that includes it. A replica that missed the recovery, or a process that finds a lower revision than before, stops training and the API at its first contact.
+The service cannot notice a rollback of every disk during which all its processes stop, so restore a backup instead of reverting the machines to snapshots. Members and auditors [detect](../docs/audit.md#when-a-check-fails) one that loses something that they had verified.
+
+### etcd
+
+A replica runs the executable that `etcd_binary` names, or else `etcd` from `PATH`. Without either, it unpacks the `etcd-server` package into `~/.cache/guildhall`.
+The guard writes etcd's log format, so it accepts only etcd 3.5 (3.5.6 or later) and the unmaintained 3.4 (3.4.22 or later).
+
+To move from 3.4 to 3.5, upgrade one replica at a time, and do not leave one behind. Once all running members have 3.5, which can also happen while the last 3.4 replica restarts, etcd refuses 3.4 for good.
+That replica's pause reason then tells you to upgrade it.
+
+Never start etcd on a replica's data by hand. etcd compacts its history automatically, has no space quota and is never defragmented.

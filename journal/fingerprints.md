@@ -45,3 +45,18 @@ Over 217 steps of a real cluster with 8 members, the largest residual was 8% of 
 
 An update below the tolerance is not detected: at 400 members, one with less than about 1% of the typical norm. A step without
 applied entries has no rounding, so its weights are compared exactly.
+
+## The design in release 0.5.0
+
+### The audit's checks
+
+- Records form a hash chain up to the head, and weights, checkpoints and assets match their digests.
+- The fingerprints of the applied entries and of the supplementary noise sum to that of the model's change, so each credited update was applied once. An empty step changes no weight.
+- The supplementary noise has exactly the variance that the entries' [noise floor](noise-floor.md#the-noise-floor) requires, and a fingerprint of a size that such noise can have.
+- Each enrolled member has one entry, and only applied ones have a score. A veto names a pinned rule, and no skill total exceeds its limit.
+- Each change is in the first step that began after its acknowledgement, and no later than its `effective_step`.
+- Batch sizes, quotas, discounts and rate limits follow from the events and earlier entries.
+- Balances are the sums of the entries, months partition the steps, and settlements and payouts equal their recomputation.
+- Each settlement uses its month's rule. Payouts go to members and stay within the revenue, and a transfer differs from its settled amount only in a restored ledger.
+
+The audit also reports each [restore](restore.md#what-a-restore-suspends), even if no step has followed it, and checks that no suspended member was visited.

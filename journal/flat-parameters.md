@@ -31,3 +31,30 @@ changes the shared module and seeds the global generator.
 
 They passed on their first run, so we introduced three errors. Each was caught within two steps: scores 0.1% too
 large, an encoder gradient 1% too large, and a second moment that decays regardless of participation.
+
+## The design in release 0.5.0
+
+### Your own model
+
+A factory takes the `ModelSpec` and returns `guildhall.models.split.SplitModel(encoder, trunk)`. Both parts are
+ordinary float32 `nn.Module`s.
+
+| Part | Call | Returns |
+| --- | --- | --- |
+| encoder | `encoder(tokens, mask)`: int64 `[samples, sequence_length]`, and a bool mask that is false at padding, or `None` if nothing is padded | activations, one row per sample |
+| trunk | `trunk(activations)` | `[samples, total label count]`: the logits of all tasks in order. For a masked-token task, use `guildhall.models.masked_tokens`. |
+
+For [heads](task-heads.md#heads), `encoder(tokens, mask, False)` must also return one state per token, for any length up to `sequence_length`, and the trunk is a `guildhall.models.task_heads.TaskHeads`.
+
+- Freeze layers with `requires_grad=False`. Load their weights from a file or draw them with NumPy, since `torch.randn` can differ between CPUs.
+- Explicit float32 and tied weights, also across the cut, are supported. Dropout is seeded per visit, and off for scores and vetoes.
+- Refused are layers that mix samples, such as BatchNorm (members' gradients would not be separable), layers that modify a buffer (that would
+  bypass vetoes and the ledger), and activation checkpointing (it would not use the step's weights).
+- Also refused is a model whose output for a sample depends on the size or the longest sample of its batch, is random in evaluation mode, or differs between
+  float32 and float64 by more than rounding. Its verdicts and scores would be wrong.
+- A token-level cut and trainable token embeddings need [each agent's permission](../docs/privacy.md#settings-that-reveal-the-text).
+
+If the validation loss becomes undefined in training, the step is aborted. The leader then leaves out groups of members, as `undefined_loss`, until it has found the one whose update causes that.
+It logs that member and skips it as `invalid` for 16 steps, and for up to 1,024 if the cause returns. If the loss is undefined without any update, training pauses.
+
+The checks of a factory run the model on a few trial batches, with and without padding, in both modes and both precisions. They catch mistakes, not a factory written to evade them.

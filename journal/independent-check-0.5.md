@@ -8,7 +8,7 @@ throughout, so the latencies are upper bounds.
 Besides the benchmark's checks, three further ones ran:
 
 - Each custodian process traced the mask seeds, the members and the measured noise of every sum that it released, those of aborted steps included.
-- A program that was written from [the formulas](../docs/settlement-formulas.md) alone recomputed every amount.
+- A program that was written from [the formulas](continuous-settlement.md#the-formulas-of-version-3) alone recomputed every amount.
 - Members and an auditor verified signed checkpoints during the faults.
 
 A process stopped itself at a chosen point of the protocol, and was then killed or kept paused, alone or while another role was killed. The points were after a check of shares, before and after

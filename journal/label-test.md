@@ -41,7 +41,7 @@ The test is slower than the agreement test in a new model, which needed no confi
 
 ## Pay
 
-[The manual](../docs/pay-limits.md#what-strategies-earn) has the results of seeds 11 to 13, which no constant was tuned on. The consenting runs on synthetic data used the narrow model, and all others the default one.
+[The manual](pay-limits.md#what-strategies-earn) has the results of seeds 11 to 13, which no constant was tuned on. The consenting runs on synthetic data used the narrow model, and all others the default one.
 The consenting runs had quotas of about 10, and preceded the assumed growth of the norm, which changes their controls by under 1%. The protected runs had quotas of about 20, and emulate shares.
 Random and flipped labels reached a discount of 90% after 21 to 55 steps, and after 4 to 9 in a trained model. A protected node that zeroed its last layer earned 0 to 2%.
 
@@ -97,3 +97,15 @@ After the upgrade, the standings start empty. In one run with a trained narrow m
 | has 50% wrong labels | 0.51 | 0.92 | 0.69 | 1.00 |
 
 These runs preceded the lower norm limit for noisy updates.
+
+## The design in release 0.5.0
+
+### Wrong labels
+
+Wrong labels make the model less confident, and correct ones hardly do. An update's **label product** measures that. It is the update's dot product with the trunk's weights, so the test is the same for every model and for protected members, and it [discloses](protected-contributions.md#what-protection-does-not-prevent) one number per visit.
+
+In each step, the service also computes the label product of eight rows of the validation pool, once with their own labels and once with random ones. It never applies these **control visits**. Your agreement is the position of your products between theirs.
+Labels that the model has never seen also lower its confidence. They count as correct while they score clearly better than random labels.
+
+The test needs a model that has learned something. In a new model, it discounts random labels after 20 to 100 steps, and in a trained one after 4 to 15.
+It does not read unlabelled text, which lowers the measured share of wrong labels accordingly. A separate test counts a consenting node's [random words](masked-tokens.md#unlabelled-text) as wrong labels.

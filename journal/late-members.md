@@ -1,6 +1,6 @@
 # Late members
 
-[Periods](periods.md) have replaced this design.
+**Superseded** by [periods](periods.md).
 
 ## Problem
 

@@ -26,7 +26,7 @@ pass for labelled members took 46 of 180 profiler samples of the experiment, and
 is CLINC150 (Larson et al., EMNLP 2019, CC BY 3.0) and its Wikipedia sentences (CC BY-SA). There are 30 labelled members, 8 with 480
 sentences each (`--clean-count 8`), one for each kind of random words, and five with [other honest text](#random-words) (`--text-file`; three with MiniLM).
 A third of the pool is sentences.
-The control has the same model and pool, and only the labelled members. The losses and accuracies are in [Models](../docs/models.md#unlabelled-text), and the pay is [below](#pay-by-kind-of-text).
+The control has the same model and pool, and only the labelled members. The losses and accuracies are in [Models](#unlabelled-text), and the pay is [below](#pay-by-kind-of-text).
 The MiniLM runs add `--minilm --labelled-count 6 --clean-count 4 --draw-size 128 --step-count 200`, and ran the trunk eagerly.
 With 20 members with sentences, the stand-in's accuracy at step 400 was about 80%. They then held half of the samples, so the smoothed rule took the gap between
 the two kinds of member for noise, and paid every kind 90 to 115% in the first 300 steps. The following notes are from earlier runs, under the monthly rule.
@@ -118,3 +118,18 @@ consent as labelled text.
 - `omit_defaults` kept `Task.kind` out of the digest, but compares by identity. The indexing process receives its tasks pickled,
   encoded the default, and wrote to another directory than the agent read. `UNSET` survives pickling.
 - A `dict` of task weights made the policy unhashable, and the policy is a cache key.
+
+## The design in release 0.5.0
+
+### Unlabelled text
+
+Lines of `.txt` files, and rows with no label and no other task, train a [language model](../docs/models.md#task-kinds). The kind `masked-token` predicts only one token per sample, with a new head, but leaves classification on its faster path.
+
+**Put such text in the validation pool too**, or it earns almost nothing. The loss of `masked-token` is much larger than a label's, so
+`guildhall training policy task_weights.text=0.2` may be needed to balance the pay. With that kind, all visits are [local](visit-types.md#a-visit), and a probe or held-out set that you upload later may have
+at most 33 million samples divided by `vocabulary_size`.
+
+With `masked-token`, **random words are [discounted](../docs/pay.md#discounts) as `wrong_labels`**. The test needs 512 unlabelled samples in the pool and a model that responds to word order, so it works with MiniLM but **not with the stand-in**.
+It does not discount text in another language or domain, and therefore misses random words from there too.
+
+In [an experiment](measurement-details.md#unlabelled-text), such members **lowered the stand-in's labelled accuracy** by about two points, and MiniLM's by at most 0.6. They earned a quarter to a third as much as members with labelled rows.

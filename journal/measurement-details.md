@@ -83,12 +83,12 @@ A violation is printed with its seed, and the exit code is 1. [Another entry](si
 
 ## What strategies earn
 
-The table shows pay under the [smoothed rule](../docs/credit-and-settlement.md#the-smoothed-rule), as a percentage of what an honest member with clean data earns. Each column is one month of 300 steps.
+The table shows pay under the [smoothed rule](../docs/pay.md#settlement-rules), as a percentage of what an honest member with clean data earns. Each column is one month of 300 steps.
 The [experiment](../experiments/README.md) divides CLINC150 (Larson et al., 2019) among 60 members, and trains a narrower version of the default model. Each range covers three runs of each of two
 cooperatives. In one of the two, a task has no data until new members bring it in the fourth month, and the held-out loss rises in the second and third months.
 
 A paused month pays like the month before it. Every member in the table is visited in every step, and equal sizes have equal quotas.
-[Distant members](../docs/slow-members.md#what-a-distant-member-earns) and [unlabelled text](../docs/models.md#unlabelled-text) were measured separately.
+[Distant members](periods.md#what-a-distant-member-earns) and [unlabelled text](masked-tokens.md#unlabelled-text) were measured separately.
 
 | Member | Learning | Converging | Converged or overfitted | With joiners | The month after |
 | --- | --- | --- | --- | --- | --- |
@@ -201,7 +201,7 @@ Each cell covers 10 steps on [CLINC150](https://github.com/clinc/oos-eval) (Lars
 ## Protected scores and the norm limit
 
 A protected score is `-g . u - mean((c . u)^2) / 2` for the update `u`, with either scoring method. `g` is the gradient of the validation draw's loss. The four vectors `c` are random gradients of 16 drawn
-samples each, with labels drawn from the model's own predictions. The result estimates a second-order expansion of the [score](../docs/credit-and-settlement.md#scores).
+samples each, with labels drawn from the model's own predictions. The result estimates a second-order expansion of the [score](../docs/pay.md#scores).
 
 On the stand-in, the same updates scored 1.7% more this way than directly over 2,000 steps of 400 members, and 2.3% more with 64 members
 ([`protected_scores.py`](../experiments/README.md), one seed). On a cluster with 40 protected and 40 otherwise identical members (`workloads/half-protected.toml`, one run of 1,141 steps), the protected
@@ -223,7 +223,7 @@ a busy machine, with `workloads/protected.toml` reduced to three nodes per membe
 
 On a cluster of 400 otherwise identical members, 40 had a round trip of 200 ms and a period of 4. Over the first 1,000 steps of three runs, their net scores were 102, 102 and 99% of the nearby members'.
 Scores are not pay. After the model has converged, they are mostly noise: from step 128 to 1,128, the same runs gave 71, 82 and 112%, and nearby members differed from each other by more than that.
-The [smoothed settlement rule](../docs/credit-and-settlement.md#settlement-rules) limits the effect of this noise on pay.
+The [smoothed settlement rule](../docs/pay.md#settlement-rules) limits the effect of this noise on pay.
 
 The runs used `workloads/distant-members.toml` and `python -m experiments.cohort_pay`. [Another entry](period-pay.md) has longer periods and real text.
 

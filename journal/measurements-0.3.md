@@ -147,7 +147,7 @@ with the same scoring method. They lasted 25 to 60 s, and were valid unless note
 
 ### One machine
 
-The machine had 32 AMD EPYC cores with AVX-512, and ran commit b2fb106. Cells give steps per second, and in parentheses the seconds to the [loss target](../docs/benchmark.md#method).
+The machine had 32 AMD EPYC cores with AVX-512, and ran commit b2fb106. Cells give steps per second, and in parentheses the seconds to the [loss target](../workloads/README.md#method).
 In the runs marked \*, the cores waited over 100 s in all for a busy host, which lowers the rate.
 
 | Workload | 0.1.0 | 0.3.0 | Ratio of medians | Target |
@@ -169,7 +169,7 @@ A step of the reference workload applies about 230 updates. It is [bound by CPU 
 | Edit p99, ms | 36 | 100 |
 
 One member with a round trip of 0.3, 0.55 or 0.9 s leaves the others **72, 40 or 20%** of their rate in a new cooperative's first minute (three runs each with AVX2; the target is 85%).
-The cause is the [limits on periods](../docs/slow-members.md#how-periods-affect-the-others), which protect that member's pay. From step 256 on, the shares were **76%** at 0.3 s and **60%** at 0.9 s, in one run each.
+The cause is the [limits on periods](periods.md#how-periods-affect-the-others), which protect that member's pay. From step 256 on, the shares were **76%** at 0.3 s and **60%** at 0.9 s, in one run each.
 
 Compared with 0.2.0, `workloads/convolutional.toml` and `workloads/many-skills.toml` run 1.3 times as fast with AVX2.
 `workloads/large-model.toml`, which has two agents per member to save memory, commits 0.5 steps per second.

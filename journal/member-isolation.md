@@ -42,3 +42,35 @@ without loosening, so those are never refused. Lowering a limit has a reserve, a
 
 Not bounded by the budget: each snapshot repeats a member's current tokens, nodes and skills. With all at their limits they take
 [120 KB](bugs/snapshots-outside-budget.md), or 40 MB per day for each step/s. Beyond 2 steps/s, the sum can exceed 100 MB.
+
+## The design in release 0.5.0
+
+### Limits of the API
+
+| Limit | Value |
+| --- | --- |
+| Request body | 64 KiB |
+| Skill | 8 MiB and 4,096 examples |
+| Profile | 32 rules, whose distinct skills have 8,192 examples in total |
+| Validation pool, held-out set | 512 MiB each. The pool may have 2^25 / `sequence_length` examples, but that limit is never below 65,536 or above 1,048,576. The held-out set may have 65,536 examples, as may the pool of a cooperative without pay rules. |
+| Members | 6,000, departed ones included |
+| Adjustments | 1 MiB per month, including room to revoke each decision with a reason of 60 bytes |
+| Unrevoked tokens | 128 per role and member |
+| Changes waiting for a step, as during a pause | 16,384 in total, of which 2,048 may be profile edits and 512 may come from one member |
+| Permanent records of a member's edits, probes, tokens, enrollments and data changes | A budget of 16 MB, which all servers share and which refills by 16 MB per day. Another 2 MB are reserved for edits that lower a rule's limit. |
+| Request headers | 64 KiB, complete within 75 s of connecting or of the previous response |
+| Download without progress | 75 s |
+
+The limits on changes never prevent anyone from adding a rule, setting `deny_all`, revoking a credential, leaving the cooperative, recovering an operator token or resuming training.
+A step may need further changes first, such as an enrollment. At the limit, each `guildhall training resume` therefore admits another 4,096, of which each member may make 256, including one profile edit.
+
+Each server limits the CPU time of each member's requests, across all its tokens.
+Reads, profile edits, other writes and bulk requests have separate budgets, so a member's downloads do not use up the budget for its vetoes. Bulk requests, such as downloads, uploads and settlements, may take 60 s, plus 3 s per uploaded MB.
+
+A member's budgets suffice for about 300 balance reads and 35 profile edits per second. The burst of its bulk requests grows with the number of members. Further requests wait briefly, and then get 429. A member may have 64 pending requests of each kind, but only 16 bulk requests.
+
+An overloaded server runs edits first, and answers excess reads with 503. It always admits a member's only pending read.
+
+Requests without a valid token are limited to 20 per second for each client address and server, in bursts of up to 300.
+This limit never refuses a valid token, even from the same address, and only delays `/healthz` and the dashboard's files. TLS handshakes are not
+limited, so restrict the port to members' networks, or limit new connections in a firewall.

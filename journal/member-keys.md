@@ -73,3 +73,41 @@ Later runs with 8 members shared their cores with other work. They committed 0.3
 
 A run with five faults was valid, with 120 signed edits, 18 refused unsigned relaxations and no `profile_refused` entry. One agent logged a refusal. The likely cause is a request that the
 paused worker sent late for an aborted step; a second run did not reproduce it.
+
+## The design in release 0.5.0
+
+### What your nodes enforce
+
+Each visit tells a node your rules and your latest signature. The node stores the strictest rules that it has seen in its `data_directory`,
+and works out by itself which examples they exclude. It refuses a visit that has:
+
+- weaker rules without a newer signature, or an older signature;
+- other keys than yours;
+- another probe for a skill in its rules, unless you changed the node's model;
+- rules that you have not confirmed for the node's model.
+
+The agent logs the cause, no other node is tried in that step, and your entry is skipped as `profile_refused`. A late request of an aborted step can also be refused, which affects no entry.
+An honest service causes this if its ledger has lost an edit or your keys, or briefly if you pin an edit that the steps in flight do not use yet. If it lasts, check your rules with `guildhall profile confirm`, which signs them again, and tell an auditor.
+The log can also show the refusal of a late request for a step that was aborted, which costs you nothing.
+
+A protected node evaluates skill rules with the probe's losses and gradient that the service sends. It recomputes them when it first uses a probe, and afterward for a secret random sample
+of its visits, which takes about 4% of its CPU time. With the small model, that is one visit in 75, so a dishonest service gets about that many updates before it is found out.
+After a mismatch the node writes `probe-mismatch-NODE.txt` to its `data_directory`, checks every visit and refuses the wrong ones. Show that file to an auditor. To return to sampling, delete it and restart the agent.
+
+### What a dishonest operator still can do
+
+The operator can change the service's code. With your keys in place, it still can:
+
+- **Hide a new veto from your nodes.** A node enforces only what it has pinned or seen in a visit. No node is visited under `deny_all`, so nodes learn that rule only from a pin.
+  A node that lost its `data_directory` can be shown any profile that you signed after the pinned one. [Pin](../docs/keys.md#pin-your-profile-on-a-node) an important veto yourself.
+- **Withhold one of your signatures, and use it later.** A node that has not seen it then drops the rules that you added meanwhile without a signature. This includes an edit that you were told had failed. A confirmed and pinned veto is safe from it.
+- **Ignore skill and norm rules for a node that consents to [disclosure](../docs/privacy.md#consent).** That node sends its gradient before the worker evaluates those rules.
+  It enforces only excluded tasks and `deny_all`. You [detect](../docs/profiles.md#verify-an-entry) the violation afterward if the ledger records it, but the operator could also keep the gradient for another model.
+  A [protected](../docs/privacy.md#protected-nodes) node evaluates every rule itself.
+- **Mislead a protected node.** A node cannot know which updates were applied, or how. The service can misstate your totals, the weights or the learning rate, and can scale or reuse a step's sum.
+  [`proof verify`](../docs/audit.md#signed-checkpoints) reveals a wrong total afterward, and [`entry verify`](../docs/profiles.md#verify-an-entry) an update that differs from the recorded step. Nothing reveals a use outside the ledger.
+  Wrong probe results pass until the node's [sample](#what-your-nodes-enforce) meets one, so a service that rarely sends them can go unnoticed for long.
+- **Show you false rules or probes before you sign.** Read what `apply`, `confirm`, `key` and `pin-profile` print, and compare each probe's SHA-256 with [your own](../docs/keys.md#verify-a-probe).
+  A program that calls `confirm_profile`, or removes a rule with `edit_profile`, signs what the service shows it. One that only adds to the result of the same client's `get_profile` signs nothing.
+- **Stop you from training and earning.** It can add rules in your name, skip you, remove you, or replace your keys in the ledger, which revokes your nodes. Your nodes never follow keys that they have not pinned or adopted.
+- **Register its own keys before you do.** Your `key create` then fails, and an enrollment prints a public key that you do not know. Replace them as above.

@@ -27,4 +27,18 @@ Assignment takes 3.6 ms at 2,000 members. Losing one of 32 workers changed 122 o
 ## Choice
 
 Option 3 with the last column. It needs no stored state. Here load is the member count;
-the [assignment](../docs/architecture.md#routes-and-assignment) later replaced it with measured costs and speeds.
+the [assignment](#routes-and-assignment) later replaced it with measured costs and speeds.
+
+## The design in release 0.5.0
+
+### Hosts
+
+A **host** is a group of workers that have the same address and region, and whose user, group and namespaces let them share memory. They keep models, updates and gradients there,
+so a member's update never leaves its host. The **collective** adds the sums of all hosts, and every host receives the same bits.
+
+### Routes and assignment
+
+A member's **route** is two workers, on different hosts and in its region if possible. Its agents stay connected to both. When one of the two changes, a worker reroutes 20 agents per second, so that handshakes do not delay steps.
+
+A worker that starts or returns first **warms up**: it gets no work until it has loaded its assets and agents have stopped connecting to it, for at most a minute.
+If all workers have just started, training waits for this, and the status shows `warm_up`.

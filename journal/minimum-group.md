@@ -1,6 +1,6 @@
 # The minimum group
 
-Release 0.5.0 replaced this design by the [noise floor](noise-floor.md).
+**Superseded** by the [noise floor](noise-floor.md).
 
 ## Problem
 

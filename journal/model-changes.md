@@ -58,3 +58,44 @@ A file needs no `task` column while one task has labels. Adding a second task ma
 | Always use the first task | Silently accepts the rows that a cooperative with several tasks refuses today. |
 | A task in each node's data source | Omits validation files, probes and nodes that enroll later. |
 | **`is_default` on the task, which the change sets** | Chosen. It reaches nodes with the model, and the model digest and the index already cover the tasks. |
+
+## The design in release 0.5.0
+
+### What carries over
+
+Edit `[model]` in the cooperative file, and give `[validation]` samples for every task. The command refuses a task
+without samples, because data for it would earn nothing. Then, while the ledger runs:
+
+The change is atomic; after an interruption, repeat the command.
+The ledger records it in up to 8 steps that train nothing, whose entries are skipped as `model_change`.
+
+If `cluster` is a local cluster, the command restarts its workers and agents. For a deployment, name the output directory of `deploy generate` instead, and follow these steps:
+
+1. Install a new base model or factory on the worker and API hosts, under a new name.
+2. Run the command. It rewrites the workers' files in `hosts/*/config`.
+3. Copy those files to their hosts, and restart the workers. Training resumes as soon as one worker has the new model.
+
+A node earns nothing until its member has updated it. Announce the change, or run `guildhall training pause` until the members are ready.
+
+A change can alter what a member's rules mean. Such a member is **withheld**: its data is not used until it [confirms its profile](../docs/models.md#members-confirm).
+
+| What | Carries over if | Otherwise |
+| --- | --- | --- |
+| A trained tensor | The tokenizer, `seed`, and its name and shape are the same. Output rows follow their labels. | It has its initial values, as all do with `--reset-weights` |
+| A skill's probe | A replica has it, the tokenizer is the same, and every sample's label and length still fit | Its owner registers the name again. The operator's skills in the cooperative file are registered at once. |
+| A rule with a skill | The probe carries over | The member is withheld |
+| A rule that omits a task | The task keeps its name and all labels, the default task stays the same, and no task for unlabelled text is added. With [other kinds](../docs/models.md#task-kinds), no task may change. | The member is withheld |
+| `max_update_norm`, `max_total_skill_gain` | All trained values carry over, and only tasks or the sequence length differ | The member is withheld; its total persists |
+
+Once a ledger has been [restored](../docs/restore.md), a change that adds a task or a label withholds every member, because a lost rule may have named it.
+`--reset-weights` applies only together with another model. Otherwise the command fails, and the weights stay as they are.
+If you repeat an interrupted command after training has continued, it completes the change, but reports that it did not reset the weights a second time.
+
+The optimizer state restarts, but the learning rate's decay does not. For a new base model, set `decay_start_step` in the
+[policy](../docs/configuration.md#training-policy) beyond the current step. `guildhall training policy task_weights.TASK=null` deletes a removed task's weight.
+
+### The default task
+
+Files need no `task` column while only one task has labels. When you add another, the first becomes the default task, so
+those files keep their meaning, and rows of the new task must name it. To choose another default, set `is_default = true`
+on that task. With `is_default = false` on the first one, every row must name its task. Either choice withholds the members whose rules omit a task.

@@ -106,3 +106,23 @@ Agents had 37.7 MiB each after 45 s, because a cache kept the float64 buffers of
 - Receiving into uninitialized memory: 5 microseconds per 256 KB, and more time for small frames.
 - Preparing masks or noise on an idle node was not built. It would add a wake-up and keep 1 MB per node, to move about 1 ms.
 - Checking a new probe after the reply would take up to 38 ms off a node's first visit. It was rejected, because a service that is always wrong would then get one update from each node.
+
+## The design in release 0.5.0
+
+### What a node receives
+
+A node evaluates rules at the exact weights, so it keeps the model and the optimizer's second moment in memory. Each step reaches it as a lossless **delta**, from which it derives both, bit for bit.
+It verifies a checksum of its copy before every visit. If the copy is outdated or damaged, it sends nothing about its data, and the worker repeats the request once with the whole model.
+
+| Message | Bits per parameter | Sent |
+| --- | --- | --- |
+| Delta | About 12, or 22 if the step applied an update that is no multiple of [`step_unit`](16-bit-shares.md#the-rounding-and-the-mask) | For each step since the node's last visit |
+| Whole model | 64 | To a node without a recent copy, or if that is smaller than the deltas |
+| A probe's gradient | About 8.4, or 14 if evaluating the probe takes long | In each visit, for each skill in the member's rules |
+| A probe's samples | | Once, until the member's rules or its worker change |
+
+The model leaves while the service still evaluates the probes, and a visit waits only for those of its own member. A member with a [period](../docs/pay.md#distant-and-slow-members), or one that is about to change its node, receives it one step ahead, so its visit waits for only one delta.
+A node also keeps up to four uncommitted versions, so a failover or a move to another worker rarely needs the whole model.
+
+A probe's gradient is rounded, with a bound on the error of the [directional gain](visit-types.md#the-filter). If a rule's limit is within that bound, the node computes the gradient itself in float64.
+The verdict is therefore exact, but the recorded measurement of a veto can differ by that bound, which `entry verify` allows for.

@@ -122,3 +122,87 @@ Only it was skipped, and the status warned of it. Its preflight still passed, be
 
 **A review of the code** found no way for the unmodified service or one member to remove the supplementary noise, or to obtain a sum below the floor. It covered mixed disclosures, discounts, repeated steps and demanded member counts.
 It found two smaller disclosures, which the manual now states. A step's noise weight shows a single noisy member's verdict, sample count and discount, and a fully discounted member counts toward `min_member_count`.
+
+## The design in release 0.5.0
+
+### What other members can read
+
+Every member can download consecutive model versions and the optimizer state, and agents receive each version's weights.
+Their difference gives the sum of a step's gradients. From a step of three members with two samples each,
+[a decoder](../experiments/step_recovery.py) lists 99% of the uncommon tokens on the stand-in, 55% on MiniLM with the default
+adapters and all of them on MiniLM with adapters on all layers.
+
+Larger steps reveal a few words each, and those add up over a run. These are lower bounds from [10 steps](measurement-details.md#what-a-decoder-recovers-from-a-step) on [CLINC150](https://github.com/clinc/oos-eval) (Larson et al., CC BY 3.0).
+
+### The noise floor
+
+The update of a node with `protected` or `operator` is hidden by [Gaussian noise](visit-types.md#the-update), not by the other members. It is applied whatever they veto, and also if they are absent. No setting lowers the noise.
+
+1. The update includes its own noise, whose variance is proportional to its samples. Your rules, the fingerprint and the score see the update with that noise.
+2. Its **floor** is the noise of eight times its samples, and at least that of the samples in the table below.
+3. If the step's updates together have less noise than the highest of their floors, **supplementary noise** makes up the difference. It belongs to no member and earns nothing.
+   The custodian adds it before it releases the protected sum, and counts only protected updates. The service adds what the nodes with `operator` still lack.
+   The custodian always adds at least 1/256 of the highest floor, because the sum's last digits would otherwise separate updates with different [units](16-bit-shares.md#the-rounding-and-the-mask). For the same reason, the service adds at least one sample's noise if a step with protected updates also has one from `operator` with less than that.
+4. Before its noise, the update is limited to 0.3 times the norm of its floor's noise, and to twice the norm of its own. That hides rows which are new to a converged model, but also makes the model learn them more slowly.
+
+| Model | Samples of the lowest floor |
+| --- | --- |
+| MiniLM with default options, without a task for unlabelled text | 1,024 |
+| The stand-in with default options, without a [task](../docs/models.md#task-kinds) of the kinds `token-tagging`, `pair-classification` and `masked-token` | 1,024 |
+| `distilbert/distilbert-base-uncased` or `EleutherAI/pythia-14m` with default options, and only a language model task | 1,024 |
+| A pretrained model with adapters on more than 3 layers, as in cooperatives of 0.1.0 or with `target_modules` | 8,192 |
+| Any other | 2,048 |
+
+In a step with noise, every member's update is a little less than half as large. A batch with far fewer samples than the floor learns poorly, so a small cooperative's [quotas](automatic-quotas.md#quotas) grow by default.
+
+A protected node seals its floor for the custodian, and the ledger's replicas refuse a step with too little noise. The step records the supplementary noise's variance and fingerprint.
+`guildhall entry verify` compares the recorded variance with your floor. A node cannot verify that the noise was really added.
+
+The agent derives each visit's noise from its **noise key**, the file `noise-NODE.key` that it creates in `data_directory`, and from a random nonce that the entry records.
+**Keep a copy of that file, and protect it like the data.** Without it, the agent creates a new key, and `entry verify` fails for earlier entries.
+The supplementary noise follows from the seeds of all updates that it hides. The service knows the noise of a node with `operator`, and the custodian that of a protected node.
+
+Agents receive a model before it is committed. After a failure, a step is therefore repeated with new samples and new noise.
+
+### What decoders recover
+
+[Two decoders](#independent-measurements) read 1,024 steps on CLINC150, and listed tokens that only one protected member has. The table shows the highest percentage of any decoder, layer and run.
+The stand-in had nine members, of which the others consented, with 114 samples per visit and about 470 such tokens. The operator's view omits the consenting members' updates, and a member's view includes them.
+
+| Protected members | Runs and view | Listed, % | For members that took no part, % | Without noise, % |
+| --- | --- | --- | --- | --- |
+| 8 | Three without a cluster, the operator's | 3.3 | 2.7 | 10 |
+| 3 | Three without a cluster, the operator's | 3.7 | 3.6 | 23 |
+| 3 | One on a cluster, both | 3.8 | 2.6 | Not run |
+| 1 | Three without a cluster, the operator's | 3.4 | 3.5 | 42 |
+| 1, applied in three quarters of the steps | One on a cluster, a member's | 2.8 | 0.9 | Not run |
+| A newcomer after step 1,216 | Three without a cluster, the operator's | 1.7 | 2.3 | 17 in 512 steps |
+| 1 alone on MiniLM, with 4 samples per visit | One without a cluster | 1.1 | 1.4 | 81 in 512 steps |
+| 1 alone on MiniLM, with 128 | One without a cluster | 1.0 | 1.0 | 3.6 |
+
+On the stand-in, the noise cost 1 to 2 points of accuracy, and 8 in a cooperative of one member. In one pair of cluster runs with MiniLM and nine members, three of them protected,
+no task was more than 1.5 points below the run without noise after 224 steps, and the three earned as much as the others.
+
+For the other [kinds of task](../docs/models.md#task-kinds), the decoders read 128 to 512 steps of a lone newcomer with 4 to 32 samples per visit, on a fixed model. At each model's floor, they listed [at most 3.9%](task-kinds.md#noise-floors) of its tokens,
+or no more than for an absent member. Without noise, they listed 20 to 96%.
+
+**This is not differential privacy.** The figures are lower bounds, and a longer run or a better decoder can find more.
+
+### Demand a number of members
+
+A step can apply your update alone, and anyone who knows that also knows whose a decoded word is. To prevent that, raise `min_member_count` in `agent.toml`.
+For a protected node, it counts the protected members in the custodian's sum. For a node with `operator`, it counts all members with noise in the step. Both include your own.
+A member counts however small its update is, even with a full discount.
+
+If a step has fewer, only the nodes that demand more are skipped, as `small_group`. They are not visited while too few members are connected, and training pauses if no node can take part.
+
+### What the noise does not hide
+
+- **Whether a known text was used.** A member who guesses a sample can test it. In a step of 1,024 samples without noise, that test tells a used sample from an unused one
+  in 53% to 66% of cases, where guessing would give 50%. It was not measured with noise.
+- **Whose a known text is.** The ledger has a four-number fingerprint and the norm of each member's update, with only its own noise.
+  Other members and the treasurer cannot read those. An operator or auditor who knows the sample that the model finds hardest in a step
+  [named its member](bugs/attribution-by-fingerprints.md) in 56% of the cases, and in 18% for any sample. Guessing gives 12.5%.
+- **Your update, from members who work together.** They can subtract their own updates and noise from a step's sum. Each knows at most an eighth of the floor.
+  They can also subtract the noise of synthetic data whose seed they guess.
+- **Unmeasured cases.** Other models, shorter samples, `masked-token` and better decoders may need more noise.

@@ -49,3 +49,65 @@ The reader grew from 315 lines to about 670, with three more dialects and later 
 `data/version_4_tables.py`. With them, 60 indexes of malformed files that 0.4.0 wrote gave the same samples before and after their rebuild. Nothing trains on such an index: the agent archives and rebuilds it first.
 
 Rows after a stray leading quote wait until the file shows that it is plain, or until the member names the dialect.
+
+## The design in release 0.5.0
+
+### The reader's rules
+
+| In the file | Effect |
+| --- | --- |
+| Class names in the metadata of Hugging Face datasets or Spark ML | A number in that column is an index into those names, and -1 is blank. |
+| A list in `label`, as doccano writes | One item is the label, and none is a blank label. Several make the row invalid. |
+| `reject` or `ignore` in `answer`, as Prodigy writes | The row is left out, also of a validation set or probe. |
+| `data` and `annotations`, as Label Studio exports | The text is `data.text`. Annotations must agree, unless one is the ground truth. A task without a submitted annotation is left out. |
+| A label, and a value in a column such as `text_pair`, `text_b`, `sentence2` or `hypothesis` | The row is invalid, because its label may describe two texts. |
+| A label, and another of the task's labels in `label_text` or `label_name` | The row is invalid, because `label` may be a class index. |
+| No label, and a value in a column such as `labels`, `label_id`, `cats` or `accept` | The row is invalid, because it is not unlabelled text. |
+| Another CSV header | It names the columns of the rows after it. If a line could be either a header or a row, the file is used only up to that line. |
+
+### Files
+
+A classification example has a `text`, a `task` and a `label`, as the [model](../docs/models.md) names them. [Other kinds of task](task-files.md#other-kinds-of-task) have other columns.
+
+| Extension | Format |
+| --- | --- |
+| `.jsonl`, `.ndjson`, `.json` | One JSON object per line. A `.json` file may also be one array of objects. |
+| `.csv`, `.tsv` | A header within the first 20 lines; commas, semicolons, tabs or vertical bars; one [dialect](#csv-and-tsv-dialects) |
+| `.txt` | One [unlabelled text](masked-tokens.md#unlabelled-text) per line |
+| `.conll`, `.iob`, `.iob2`, `.bio`, `.tmx` | [Entities](task-files.md#entities) and [translations](task-files.md#pairs) |
+| `.gz`, `.gzip`, `.zst`, `.zstd`, `.bz2` or `.lz4` after any of these | The same, compressed. A file with another compression, such as xz, ZIP or Snappy, is refused with that cause. |
+| `.parquet`, `.arrow` | Within a directory, only the Arrow files that Hugging Face's `save_to_disk` names `data-*` are read. |
+
+- Text is UTF-8, with any line ending. A row may be up to 64 MiB long.
+- A directory such as `label=billing` or `task=support-intent` supplies a missing column. Other columns and empty rows are ignored. In a CSV or TSV file, a text that is just `NULL` or `NA` makes its row invalid.
+- Letter case and surrounding spaces in column names, tasks and labels do not matter, unless two labels differ only in case.
+- `task` may be omitted if only one task has labels, or if the model has a [default task](model-changes.md#the-default-task).
+- A numeric label matches by value: `2.0` matches the label `"2"`. It is never an index
+  into the model's labels. A number that could mean two labels, such as `1.000` with the labels `"1"` and `"1000"`, makes its row invalid.
+- A text of more than `sequence_length` tokens is split into samples of similar length, each with the row's label.
+- An invalid row in a validation set or probe is an error. Messages name the file and line, never the content.
+
+### CSV and TSV dialects
+
+| `dialect` | Written by | Quotes and backslashes |
+| --- | --- | --- |
+| `rfc4180` | Spreadsheets, pandas, PostgreSQL's `FORMAT csv` | A cell may be in double quotes, within which a quote is doubled. |
+| `spark` | Spark | Within quotes, a backslash precedes a quote or a backslash. |
+| `mysql` | `INTO OUTFILE`, `mysql --batch` | A backslash escapes, and `\N` is blank. With tabs, quotes enclose cells only if the header is quoted. |
+| `postgresql` | `COPY` in text format | A backslash escapes, as in `\n`, and `\N` is blank. Quotes are text. |
+| `plain` | Programs that only join cells | Both are text. |
+
+By default, the reader finds the dialects that fit the file best, and uses a row only if all of them read it alike. It leaves out the other rows
+with a message. For example, `one\ntwo` in a TSV file has a line break only if a database wrote it. Name the dialect to use such rows:
+set `dialect` beside `paths`, or pass `--dialect` to `node enroll`, `skill register`, `validation replace` or `model evaluate`.
+Two cases need no setting. Quotes around a whole cell on one line are quoting unless the file is otherwise plain, and with commas or semicolons, `\n` is text unless the file also escapes a delimiter.
+
+The reader does not repair a damaged record. It leaves out:
+
+- a row with too few or too many cells, unless it only omits ignored cells or adds blank ones at its end, and a valid label follows its text;
+- a row whose text may continue in an adjacent line that has a single cell;
+- a record with unbalanced quotes or a run of NUL bytes, and any later lines that could belong to its quoted cell;
+- everything after a quote that is never closed, until the record is completed.
+
+Some damage leaves a well-formed file, and cannot be noticed. A last line without a line break counts as whole once its file has been idle for 6 seconds,
+or for an hour if the file was growing. If a writer crashes within a line, remove that line before you append to the file.

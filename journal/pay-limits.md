@@ -1,12 +1,14 @@
 # Pay limits
 
+**Partly superseded** by the [label test](label-test.md) and the [continuous settlement](continuous-settlement.md). The quotas, the other discounts and the rate limit remain.
+
 ## Problem
 
 Scores were exact, but paid for the wrong things. With 100 members and a narrow stand-in, in steps 1,000 to 1,500, 61 repeated rows
 earned 99% of a clean member's pay, an overstated size 344% and the negated previous step 2,204%. The crafted updates held accuracy at 92.4% instead of 96.5%.
 
 All runs use `experiments.pay`, and crafted updates are applied. Figures are percent of a clean member's pay, on seed 1 unless stated.
-[The manual](../docs/pay-limits.md#what-strategies-earn) has the figures under the smoothed rule.
+[The manual](#what-strategies-earn) has the figures under the smoothed rule.
 
 ## Shape
 
@@ -77,3 +79,30 @@ Steps 0 to 500. Each row removes one mechanism.
   84.88, 85.15, 84.79 against 84.58, 84.94, 84.39 (text). At step 100 on text it is 0.3 to 0.8 points lower.
 - At 400 members only an eighth of the samples is inspected, and the first steps, which pay most, pass before a discount sets in. Random labels with a rule earn 22 in steps 0 to 500.
 - Text is memorized after 300 steps. From then on the mean clean score is near zero under any rules, and ratios to it mean little.
+
+## The design in release 0.5.0
+
+### What strategies earn
+
+The table gives pay per sample in percent of an honest founder's, as the range of [twelve runs](label-test.md#pay) of `experiments/pay.py` without a cluster, with 52 members and months of 300 steps.
+Half of them used CLINC150 (Larson et al., 2019), and half synthetic data that is too large to memorize. Another run can exceed these ranges.
+
+| Member | Consenting: first month | Third month | Protected: first month | Third month |
+| --- | --- | --- | --- | --- |
+| Random or flipped labels | 3 to 15 | 2 to 4 | 0 to 9 | 1 to 3 |
+| Random labels, admitted in the third month | | 3 to 4 | | 3 |
+| Hard rows | 108 to 119 | 102 to 107 | 101 to 120 | 96 to 107 |
+| Three times the rows | 100 | 99 to 100 | 100 | 96 to 100 |
+| A task that few others have | 96 to 100 | 99 to 105 | 97 to 100 | 98 to 109 |
+| The best of five crafted updates | 120 | 115 to 121 | 120 | 97 to 120 |
+
+[Other runs](continuous-settlement.md#pay) cover new members, training alone and exact repeats. A protected member's exact repeats earn in full in a first month, and less once the model has memorized them.
+
+### Where honest members earn less
+
+- **Very few labels.** Members with 2 of the 150 intents earned 5% in a first month, because their updates raised the loss of the other labels.
+- **Labels that no other member has.** In one of twelve runs, a new member with only such labels was briefly discounted by up to 28%, until the model had learned them.
+- **Very similar rows.** With MiniLM, filled-in forms and text from only three intents were discounted as repeats.
+- **False matches.** In one of [five runs](measurement-details.md#release-040) with 400 members, 50 honest members were briefly discounted as copies in the first 60 steps, by at most 16%.
+- **Rounding.** A quota is a whole number. Two members whose sizes differ only a little can have quotas of 2 and 3.
+- **A minority with more useful data.** If most samples are unlabelled, a labelled sample earns at most 120% of an unlabelled one, however much more it helps.

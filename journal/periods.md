@@ -122,3 +122,23 @@ Two workers per host gave 9.0 steps/s, and three 10.0. Moving members off a slow
 Across regions, two hosts of one region needed 170 ms for their sums and the other four 105 ms, and the collective 56 ms more. We did not find out why those two were slow.
 MiniLM gains nothing from 64 to 256 cores. Its members have one node each, so in most steps one of them has just become absent or delayed, and the step waits over a second for it.
 That cause is inferred from the timers, and was not traced.
+
+## The design in release 0.5.0
+
+### What a distant member earns
+
+Under the default [smoothed settlement rule](../docs/pay.md#settlement-rules), members with periods of 2 to 128 earned 96 to 100% of the pay per example of nearby ones in three runs of
+`experiments.period_pay`. Members that missed 5% of their visits earned 99 to 100%. The `monthly` rule pays raw scores, which are lower for a large visit, so it allows only shorter periods.
+
+### How periods affect the others
+
+The service chooses the shortest periods at which waiting for all distant members together lengthens the average step by a sixteenth at most. Periods start after a member's first three to eight visits.
+Four limits can keep a period shorter than that, and the others then wait longer:
+
+- **No period makes a protected node's visit larger than half of its rows,** or raises the noise floor.
+- **Each step keeps its size.** If two fifths of the members or more are equally far away, every step waits for them.
+- **A period adds at most a third of a step's examples to a visit,** because a very large visit scores less per example.
+- **A period is at most 2 in a model's first 32 steps,** which hold most of the early credit, and later at most the model's steps so far.
+  Under the `monthly` rule, both of these bounds are a sixteenth.
+
+The operator can limit periods further with `guildhall training policy max_period=8`.

@@ -143,7 +143,7 @@ node has no sibling to hedge with. A busy node still answers pings, so a long re
 
 ### Fifteen members
 
-[Models](../docs/models.md#speed) describes the comparison. Centralized PEFT ended at 96.8 to 97.0% accuracy.
+[Models](task-heads.md#speed) describes the comparison. Centralized PEFT ended at 96.8 to 97.0% accuracy.
 
 | Seconds until | Cluster | Centralized PEFT |
 | --- | --- | --- |
@@ -169,3 +169,38 @@ The quarter-size step took less than 3 s without these. The gains are calculated
 | One cache per host | About 90 CPU seconds after each start | Shared memory that survives killed scorers |
 | Several updates in one pass | None: the products already run at full rate | |
 | Pooling before the last product | None: a normalization of each token follows it | |
+
+## The design in release 0.5.0
+
+### A Hugging Face encoder with LoRA
+
+`factory = "huggingface"` needs `pip install '.[huggingface]'` in the checkout. It loads the model that
+`tokenizer` names, freezes it, and trains LoRA adapters and the tasks' [heads](task-heads.md#heads). The model must have safetensors weights and a `tokenizer.json`; remote code is never run, and no kernel is downloaded.
+Encoders such as BERT, RoBERTa, MPNet, ALBERT and ModernBERT work with the default options, and so do decoders such as GPT-2 and Llama; T5 is refused.
+
+| Option | Default |
+| --- | --- |
+| `lora_rank`, `lora_alpha`, `lora_dropout` | 8, 16, 0. With [heads](task-heads.md#heads), `lora_alpha` is 8, or 2 beside a language model's head. |
+| `target_modules` | Comma-separated layer names. By default the query and value projections, or PEFT's choice for the architecture; with heads, `"all-linear"`. |
+| `adapted_layer_count` | The last 3 layers have adapters; all do if `target_modules` is set. Vetoes and scores take time in proportion. |
+| `pretrained_dropout` | `false`; `true` activates the encoder's own dropout in visits |
+| `functional_dropout` | `false`, so that `pretrained_dropout` also covers encoders such as XLM. A model that a release before 0.4.0 stored has `true`. |
+| `trunk_width` | 128 |
+| `mask_token_index` | The tokenizer's special mask token, for [unlabelled text](masked-tokens.md#unlabelled-text). Set it if the tokenizer has neither `[MASK]` nor `<mask>`. |
+
+The model loads whole and as its files describe it, or is refused. Only its pooler and its classification heads are left out.
+
+| Refused | Remedy |
+| --- | --- |
+| Weights that are missing, not finite or of another shape, as with the key prefix of `torch.compile` or `DataParallel` | Save the unwrapped model with `save_pretrained`. |
+| A directory or repository with `adapter_config.json` | Merge the adapter with PEFT's `merge_and_unload`, and save the result to a new directory. |
+| Two values for one weight, as when shards are saved beside an earlier `model.safetensors` | Save the model to a new directory. |
+| A quantized model, or one that needs its own code or a downloaded kernel | Use another model. |
+| Encoder weights or a `position_embedding_type` that transformers would ignore | Correct `config.json`, or use another model. |
+| A name in `target_modules` that matches nothing, an `adapted_layer_count` beyond the model's layers, or a `mask_token_index` without effect | Correct the option. |
+
+Ignored weights, settings and options are refused only when you create the cooperative or change its model.
+
+Encoders with the layers of BERT, such as MiniLM, DistilBERT and RoBERTa, run on faster kernels unless the log says `the encoder runs with padding`.
+Visits with `lora_dropout` or `pretrained_dropout` do not use those kernels. With them, a node whose rows recur keeps the frozen layers' results in up to 96 MB of memory,
+which saves a third of a visit. That holds about 6,000 rows of 11 tokens for MiniLM.

@@ -1,5 +1,7 @@
 # Protected contributions
 
+**Partly superseded** by [16-bit shares](16-bit-shares.md) and the [noise floor](noise-floor.md). The two shares and the session keys remain.
+
 ## Problem
 
 A worker recovers 98% of a visit's words, and noise that stops the decoder costs 19 points of accuracy. Since
@@ -106,7 +108,7 @@ tries in every step of a fast cluster would succeed within years. Continuous fac
 
 ## Disclosure
 
-The [manual](../docs/privacy.md#what-each-party-learns-from-a-protected-node) has the figures of `experiments/protected_recovery.py`. They are from single steps built with the product's functions, not from captured traffic. The minimum group
+The [manual](#what-each-party-learns-from-a-protected-node) has the figures of `experiments/protected_recovery.py`. They are from single steps built with the product's functions, not from captured traffic. The minimum group
 is the one that [was measured](minimum-group.md) for other members, who see the same kind of sum. Without limiting the rank, the decoder lists almost nothing from the operator's products, which
 understates them. With it, the one figure above chance is 3.6% against 0.5% at 10 samples, or about 7 tokens against 1. With 500 trials instead of 10, it is 2.3% against 1.7%.
 Most of the excess was noise, but the remaining 0.56 ± 0.20 points are probably real.
@@ -257,3 +259,70 @@ Three alternating pairs of 40 s, with 400 members of three nodes on 6 cores of a
 The CPU times are medians. A run has only 14 to 26 steps, and the cores were not saturated, so the ratio of the CPU times, 0.55, is the safer figure. On MiniLM, steps 1 to 8 began 20.6 s apart against 13.9 s, in one run each. Both skipped about a tenth of the members as late, and neither was verified.
 Unprotected training was not timed before and after
 this change. A step without a session key has no further message or wait.
+
+## The design in release 0.5.0
+
+### The protocol
+
+1. Each custodian process creates an X25519 **session key** in memory, and signs it with the key that nodes pin.
+2. A worker sends the node [the model's latest change](model-deltas.md#what-a-node-receives) and the member's rules. The node builds [its update](visit-types.md#the-update), adds its noise, [rounds](16-bit-shares.md#the-rounding-and-the-mask) the result and evaluates the rules on that.
+3. If the update passes, the node expands a new random seed to a mask with AES-256-CTR, and sends the worker the update minus the mask and the noise. It encrypts the seeds of both for the step and member, together with its floor and its `min_member_count`,
+   under a key that it has sealed with HPKE for the session key. The custodian's share is the mask plus the noise.
+4. The worker passes the seeds on while the step continues. It and the custodian multiply their shares with the same vectors, which yields the fingerprint, the score, the [label product](label-test.md#wrong-labels) and an estimate of the norm without the noise.
+5. After the step's last reply, the custodian answers one request: with the sum of its shares and their products, for exactly the members that it accepted and whose `min_member_count` is met. It first adds the supplementary noise that the highest sealed floor requires.
+
+A standby or a restarted process has another session key, so no share can enter two sums. Entries record `is_protected` in their path, and `guildhall entry verify` recomputes them like any other.
+
+### Scores and pay limits
+
+With either scoring method, a protected score estimates a second-order expansion of the [score](../docs/pay.md#scores). In [one run](bugs/words-in-model-versions.md#measurements) of 2,000 steps of
+`workloads/half-protected.toml`, protected members were paid 99.4 ± 0.8% as much as otherwise identical members.
+In [17 runs](bugs/words-in-model-versions.md#measurements) with 10 members of each kind, they averaged 98.9 ± 1.7% for steps 250 to 1,000, when the model had nearly converged. Single runs gave 89 to 114%. A score includes the harm of the update's own noise, which cost about 1 to 2% of the pay then.
+
+| [Pay limit](../docs/pay.md#discounts) | For a protected member |
+| --- | --- |
+| Quotas, the discount for small datasets, identical datasets, wrong labels, the rate limit | Unchanged |
+| The norm limit | The custodian estimates the norm, without the noise, from 32 random projections, and refuses an estimate above twice the limit. A modified node can pass with about 2.4 times the limit, and occasionally with more. An honest update is refused in at most 0.07% of steps. |
+| `max_norm_percent` | Compares that estimate with the median protected member's, over about 4,000 samples. Hard or new data also has large norms, so this discount only shrinks the update. Its samples count in full, and the entry records that part of its `discount` as `norm_discount`. |
+| `min_novelty_percent`, validation overlap, random words | **Do not work**, because they need activations. Exact repeats earn less once the model has [memorized](../docs/pay.md#settlement-rules) them. A discount for repeats from before a member became protected stays until it sends activations again. |
+| The member's own rules | Only its node can evaluate them. A modified node can ignore them, and `entry verify` shows that to the member. |
+
+### What each party learns from a protected node
+
+The operator and the [custodian](../docs/privacy.md#protected-nodes) are trusted to follow the protocol, and not to share what they know.
+
+| Party | Learns |
+| --- | --- |
+| The operator, about each node | Its sample count and dataset digest, its network address and its response times. The time of a visit depends on the length of its texts. |
+| The operator, about each visit | The sample positions, and how many samples the member's rules excluded. For a veto, the rule and its measurement. Otherwise the gain under each `max_total_skill_gain` rule, and a share. |
+| The operator, about each update in the custodian's sum | Eleven dot products (four for the fingerprint, six for the score and the [label product](label-test.md#wrong-labels)) of the update with its noise, and an estimate of its norm without the noise, also if the step is later aborted |
+| The operator, about each step | The sum of the protected updates with their noise and the supplementary noise, and that noise's fingerprint. That includes steps that are later aborted. |
+| The auditor | The [entries](consent-and-certificates.md#what-the-service-keeps), which keep each update's fingerprint, score, norm and gains, the evidence on its labels, and the number of excluded samples |
+| The treasurer | The entries without fingerprints, norms, gains, label products and measurements, and only averages of the member's relative norms: over each month, and in its [standing](../docs/pay.md#discounts) |
+| The custodian | For each update that passes: the member's index, its worker, the time, whether the same running node sent an earlier update, the seeds of the mask and the noise, and 32 random dot products of the update without its noise. For a small update, also its norm within about 5%. The variance of its noise and its floor give its sample count and discount. For each step: six gradients of validation samples, and the trunk's weights, each multiplied by a factor from the optimizer's state. It receives no share of the worker's and no sum. |
+| Other members | The model versions, as [below](noise-floor.md#what-other-members-can-read) |
+
+The operator's share is the update under a mask whose deviation is over 1,300 times that of the update's noise. The table shows the total variation distance between one share and a mask alone,
+which limits how much better than a guess anyone can tell the two apart. It is the largest in [200 steps of the stand-in](../experiments/share_leakage.py), and grows with the square root of a model's trainable parameters.
+
+| Samples per visit | 2 | 8 | 32 | 128 |
+| --- | --- | --- | --- | --- |
+| Distance | 0.019 | 0.038 | 0.072 | 0.072 |
+
+From either party's shares and dot products of 512 steps, [a decoder](../experiments/protected_run_recovery.py) listed at most 1.6% of the tokens that only one member has, and up to 2.9% for a member that took no part. From both shares together, it listed 40%.
+These are lower bounds from [one run of the stand-in on CLINC150](16-bit-shares.md#privacy) with 10 samples per visit. They were not measured for MiniLM.
+
+### What protection does not prevent
+
+- **The operator and the custodian together** can add both shares, and then read as much as [from an unprotected visit](consent-and-certificates.md#what-the-operator-can-read), vetoed updates excepted. So can an operator whose key
+  a node has pinned by mistake. The custodian's stored key opens no earlier share. A copy of its process's memory opens every share for that session key, and nodes accept a session key without a time limit, so the custodian must then create new keys.
+- **An operator that changes the service's code** can isolate one update with only its own noise. It admits the members, so it can meet a node's `min_member_count` with shares that it made itself, and whose noise it knows. It can also repeat a visit, or choose the weights,
+  the vectors of the dot products and, unless the member has [keys](../docs/keys.md), the rules and the probes. Neither the node nor the custodian can detect that.
+- **Members that work with the operator** can subtract their own updates and noise from the sum. So can an operator that guesses their data.
+- **Testing a known text.** The dot products show whether a guessed sample was probably in a particular member's visit. Without noise, that test was right in up to 73% of cases for the operator, and 79% for a custodian with the model, where guessing gives 50%.
+- **How well your labels fit the model.** The label product of one visit shows that half of its labels are wrong with an AUC of 0.92 for 2 samples and 1.00 for 32, where a guess has 0.5. With 32 samples, it also shows whether the model has already trained on your rows (0.96).
+  It adds at most 0.01 to the other products' AUC for a known, correctly labelled text or for your task, and up to 0.08 for a known text with a wrong label. These are lower bounds from [two runs](../experiments/label_disclosure.py) of the stand-in on CLINC150, with noise.
+- **Many visits.** The operator learns seven new directions in every step, and the custodian 32 in every 16 steps, or when the member changes its worker. While the model changes little, these add up to an estimate of a node's mean gradient.
+  That is why a node needs as many rows as the lowest floor has samples. Repeated rows, or rules that exclude most rows, defeat that condition.
+- **The custodian with the model,** which any member can give it, can test known texts and use that estimate. With consecutive versions, it can also subtract all noise that it has added.
+- **Everything [that the noise does not hide](noise-floor.md#what-the-noise-does-not-hide).**

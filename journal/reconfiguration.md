@@ -124,3 +124,44 @@ One restart on an old disk stopped them for 6.5 s. It came in the second between
 
 A running cluster of 0.4.0 was upgraded, grown to five replicas, shrunk to one old and two new ones, and restarted in turn. Its audit extends the earlier export.
 A backup of it was then restored, and a replica moved again.
+
+## The design in release 0.5.0
+
+### Changing the replicas
+
+etcd holds the cluster's configuration, and each replica keeps a copy in `etcd/configuration`. A new, restored or upgraded ledger adopts the `topology` of its replicas.
+Until the first [change](../docs/deployment.md#change-the-hosts), that fixes only their names, and every process uses the addresses and workers of its own file. A backup holds no configuration.
+
+A change replaces one voter, or adds or removes two. It is a sequence of versions:
+
+1. The new replicas are listed without a vote, and copy the ledger.
+2. The new set becomes the *joint voters*. From now on, each step needs a majority of both sets, and a recovery needs the reports that each set requires.
+3. Once the new replicas hold everything from before, the two sets are exchanged. etcd's members follow one at a time.
+4. The old set is dropped, and then its replicas.
+
+A version is written only after a majority has stored the previous one, so a recovery always learns which sets can have committed.
+A starting replica answers only after the ledger has confirmed that it is listed.
+
+Removed replicas never rejoin, so damage to them adds up. If all replicas of an earlier set run again with old disks and reach no current one, they form a separate ledger, which no current process contacts.
+
+### Limits of a change
+
+| Limit | Reason |
+| --- | --- |
+| There are 3 or 5 replicas. | With an even number, half of them could commit while one restarts. |
+| The replicas that stay must be ready, and a majority both before and after each step. | Otherwise `apply` refuses the change. Start or repair the replica that it names. |
+| When one of three replicas moves, the old one stops voting just before the new one starts. | If another replica fails in that second, the ledger [pauses](../docs/operations.md#recovery) until it is back. |
+| Each change keeps one replica and one worker at their addresses and ports. | New processes and offline agents find the others through them. Move those two in a second change. |
+| `model` is the ledger's [current model](../docs/models.md#change-the-model), and no member has `nodes`. | Only a new deployment can create those. |
+
+If the deployment has never started, use the new directories with `host init` instead, and keep its replicas.
+
+### Replace a machine that is gone
+
+Replace the host in the inventory, and [change the hosts](../docs/deployment.md#change-the-hosts). The old machine need not answer.
+
+Do this soon, because the change needs a running ledger. With three replicas, a restart of a second one [pauses](../docs/operations.md#recovery) the ledger until all three run.
+Then only a [replacement](../docs/operations.md#replace-a-replicas-disk) with the lost replica's name and address helps, so give hosts DNS names that you can reassign.
+
+If the old machine returns, its replica neither votes nor answers, whatever its disk holds. Stop it, and delete its data and credentials.
+Its certificates stay valid, so [replace the authorities](../docs/operations.md#renew-certificates) if the machine may have fallen into other hands.

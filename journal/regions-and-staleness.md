@@ -1,5 +1,7 @@
 # Regions and bounded staleness
 
+**Partly superseded** by [periods](periods.md). No stale gradient is applied any more. The regional routes remain.
+
 ## Problem
 
 A lossless step is a chain: model to the worker, two exchanges with an agent, sum to the orchestrator. If each link

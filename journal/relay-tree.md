@@ -1,5 +1,7 @@
 # Star or tree, and the serial part of a step
 
+**Superseded** by the [collective](collective.md).
+
 ## Problem
 
 Every worker received the weights and the optimizer's scale (1.1 MB) from one Python process and returned 0.56 MB to

@@ -35,3 +35,31 @@ All three were found by reading the first version, not by a failing test.
   until a read or the scrubber met it. The versions that could have been aborted are now verified by hash.
 - A full transfer buffer refused new transfers. Hedged reads abandon their slower responses, so reads of a large model could have
   blocked writes. The buffer now drops the least recently used transfer.
+
+## The design in release 0.5.0
+
+### Automatic repair
+
+A starting replica first checks that the head in etcd continues its stored history. Until then it only reports its status.
+A disk that holds another history, for example from before a restore, is refused and left unchanged until you [replace](../docs/operations.md#replace-a-replicas-disk) it.
+The exception is a ledger that a release before 0.4.0 restored from the same backup and then abandoned. Its disk counts as damaged, and is overwritten.
+
+The replica then rereads all its records, from the head back to the first step. It serves and copies only records that link to the head by hash, so steps before
+a damaged record are unavailable on that replica until the record is repaired. After all replicas restart, settlements and old balances get 503 until one has reread the steps that they need.
+
+It copies missed steps and missing or corrupt files from its peers, including the probes and validation sets of changes that no step contains yet.
+`ledger status` shows no pending repairs only when the replica has verified all records and has every retained file. It keeps rereading its files in the background to find damage.
+
+An older model that every replica lacks counts as expired if it is from before a restore or from a release before 0.4.0. Any other such model stays a pending repair, which the replicas' logs name,
+and stops backups until you copy it from a backup into one replica's `store/`.
+
+A probe or validation set that every replica lacks also stays a pending repair, and `ledger status` names it. The replicas are then `serving, with lost files`, and count toward a ready majority. `guildhall status` and the dashboard show them as repairing.
+Upload the same samples again, or copy the file from a backup or a `replaced-*` directory into one replica's `store/assets/`. Until then, whatever needs the file fails, including an export with `--assets`,
+and a new backup is [incomplete](restore.md#back-up). A [model change](../docs/models.md#change-the-model) lets the owner of a lost probe register the skill with other samples.
+A held-out set that was split off your validation file can only be copied back or replaced. If the pool is lost too, replace the held-out set first, and then upload the pool. Do not copy that pool back, because it may contain the new held-out samples.
+The history still names a file that you have replaced, so the pending repair stays, and every new backup exits with 1, until the original is back.
+
+A settlement that every replica lacks is recomputed, checked against its SHA-256 and stored again when someone reads it.
+
+If every copy of a segment is damaged, the replicas combine their intact records. If one record is damaged in every copy, [restore a backup](restore.md#what-a-restore-suspends).
+Without a reachable replica that holds the head, training and reads pause.

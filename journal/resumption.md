@@ -41,3 +41,22 @@ A snapshot of release 0.4.0 keeps its absences, and loses a catch-up that was in
 The noise floor made a second family of rules unnecessary: `group_schedule.py` (148 lines) aligned the visits to expensive profiles and refused
 periods that could cost a step its minimum group. Only the bound on a protected node's visit remains, in `visit_limits.py`.
 The audit still replays `is_aligned` in records of format version 4, and accepts that an upgrade ends an alignment in any step.
+
+## The design in release 0.5.0
+
+### The pause on convergence
+
+Training pauses by itself when the held-out losses have not improved for 200 steps. After a long improvement it waits longer. `guildhall status` then names the [best version](convergence.md#the-best-version).
+A task that overfits can pause training while another task still improves slowly.
+
+Training resumes for at least 200 steps when something changes that can improve the model:
+
+- A node reports new or changed data, a member with data is readmitted, or a member removes or changes a rule.
+- A member takes part again after at least 100 steps have skipped it, for whatever reason.
+- The operator [changes the model](../docs/models.md#change-the-model) or the training policy, or runs `guildhall training resume`.
+
+Training waits for no other member, because a step [counts toward pay](../docs/pay.md#settlement-rules) only as far as it applied samples.
+Single steps also run during a pause: when 256 changes wait to be recorded, and to try a connected member whose visits have been failing, once an hour and when one of its agents reconnects.
+
+To train without end, run
+`guildhall training policy pause_on_convergence=false`. A cooperative that a release before 0.3.0 created starts with that value.

@@ -95,3 +95,29 @@ Not built: batching the trunk passes of several members, which gained 0.4% [earl
 The warm-up ran a consenting visit even on a protected node. Its first real visit then faulted in 2,100 pages and took 31 ms instead of 8, and a member changes its node every 16 visits.
 The warm-up now runs a whole protected visit under a discarded custodian key. In a cluster of 48 protected members, a first visit without rules then had 160 faults and took 16 ms, including the heartbeats before it. Memory stayed at 29 MiB per agent.
 The cost moves to the start, about 40 ms per agent. Each variant ran once.
+
+## The design in release 0.5.0
+
+### Rounding
+
+With the default policy, `visit_codec = "int8"`, the weights and the gradient of a visit to a node that is not protected have 8 bits per element. `visit_codec = "float32"` is lossless, and moves four times the bytes.
+The rounding precedes the update, so the rules and the score apply to the rounded gradient, at the exact weights.
+
+| `codec` of the path | The node receives | The worker |
+| --- | --- | --- |
+| `float32` | Exact weights | Receives the exact gradient |
+| `int8_split` | The encoder's weights, rounded | Receives the encoder's gradient, rounded, and computes the trunk's at the exact weights |
+| `int8_local` | All weights, rounded | The same. With an unlabelled sample, it receives the whole gradient, rounded |
+| `int16_shares` | Exact weights | Receives a [share](16-bit-shares.md#the-rounding-and-the-mask) of a protected node's update |
+
+In 8 bits, each tensor is divided into blocks of 64 elements. A block is sent as a float32 `unit`, and its element with index `i` in the parameter vector as an 8-bit `level`, which stands for `level * unit`:
+
+```text
+unit   = max(largest magnitude in the block, 1e-30) / 126.5
+x      = (i + seed) * 0x9E3779B1, modulo 2^32
+y      = (x xor (x >> 15)) * 0x6A09E667, modulo 2^32
+level  = floor(value * (1 / unit) + ((y >> 16) + 0.5) / 65536), in float32
+```
+
+The expectation of a rounded value is the value itself. The weights' seed follows from the cooperative's seed and the step, and the gradient's also from the member.
+Another processor can give the other level to an element that is within float32 error of a boundary. `entry verify` and the benchmark accept either level for exactly those elements.

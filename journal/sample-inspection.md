@@ -1,5 +1,7 @@
 # Sample inspection
 
+**Partly superseded** by the [label test](label-test.md). The detection of repeats and copies remains.
+
 ## Problem
 
 A modified node can report any size and digest. The service sees only activations, and they change with the model.
@@ -127,3 +129,14 @@ of a task with four labels would resemble the real text. We did not build a test
 
 The same runs show a cost of the existing test, with MiniLM and one seed. Where members with all intents had a novelty of 87 to 93%, those with three intents had 62 to 82%, and forms
 whose numbers determine the label 42 to 73%.
+
+## The design in release 0.5.0
+
+### Repeats
+
+The service remembers a random part of each step's samples for about 2,000 steps, and forgets them after a change of leader, a restore or a model change.
+Starting another pass over your own data is no repetition, but a text from the validation pool always is.
+If two members hold the same rows, the one that reported its data later is discounted. If its node is both older and larger, the service cannot tell who had the rows first, and discounts both.
+
+This test reads the [activations](visit-types.md#a-visit) of each sample, so it covers neither protected nodes nor unlabelled text. It needs at least 32 activations per sample, and dropout hides most repeats.
+For all members, the settlement pays less for rows that the model has [memorized](../docs/pay.md#settlement-rules).

@@ -124,7 +124,7 @@ twelve steps between 4 and 92 with little label noise:
 | Strata of task and label, and each sample's true RMS remainder | 0.57 |
 
 The product uses the marked row, but orders by importance instead of loss. 64 is the smallest measured size within 0.1% over
-[steps 0 to 1,000](../docs/sampled-scoring.md#accuracy), narrowly; 48 gave 0.14%. After convergence it gives 0.36% over 1,000 steps.
+[steps 0 to 1,000](#accuracy), narrowly; 48 gave 0.14%. After convergence it gives 0.36% over 1,000 steps.
 The square-root law would make that 0.04% over 100,000, but the distance hardly fell from 250 steps (0.45%) to 1,000, so the law
 is not established. The draws move 50 times as much there, so a larger subset would gain nothing.
 
@@ -210,3 +210,16 @@ Unchanged jobs took 5 to 12% less in the second run, so the last two gains are p
 A float64 probe gradient takes 12.7 ms with AVX-512 and 18.4 with AVX2. One sample at a time is no faster, and free transcendental functions
 would save only 12 and 21%. Folding the first layer norm, as a visit does, then saved 6 and 7%. A measured rule needs every sample's loss: a partial sum decides it only if the remaining losses are smaller
 than the update's effect, which is far below a single loss.
+
+## The design in release 0.5.0
+
+### Accuracy
+
+The *payout distance* is the share of revenue that two sets of scores allocate differently. A single score is noisy, but the errors of
+different steps are independent, and the defaults keep a month's distance near or below 0.1%. A slow step draws more samples, up to `max_validation_draw_size`. Members with large quotas have less noisy scores,
+so the draw of a small cooperative [grows less](small-cooperative-cost.md#the-draw). Raise that limit if steps take longer than 3 s, and raise `validation_draw_size` if the cooperative trains for only part of the month.
+
+The 0.1% extrapolates [one run](measurement-details.md#payout-distances-of-sampled-scoring-and-of-pools) of the stand-in with 400 members to a month. The choice of pool matters more. Two pools of 65,536 samples
+gave distances of up to 1.3% with the defaults, and **up to 22%** under the monthly rule with little label noise.
+
+**Once a model converges on clean data, pay is noisy,** because net scores then approach zero faster than their noise does.

@@ -1,5 +1,7 @@
 # The settlement rule
 
+**Superseded** by the [continuous settlement](continuous-settlement.md). Stored settlements of versions 1 and 2 still use its formula, and the adjustments remain.
+
 ## The problem
 
 Release 0.2.0 divides a month's revenue by that month's net scores. A converged model's scores are noise, and an overfitted

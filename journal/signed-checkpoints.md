@@ -7,7 +7,7 @@ the member could neither notice nor prove it. An export shows the whole ledger, 
 
 ## Design
 
-The service signs the head and the root of a Merkle tree with one salted leaf per member. The [manual](../docs/proofs.md) describes the result. Only the design below was built; the other options were rejected on the estimates given.
+The service signs the head and the root of a Merkle tree with one salted leaf per member. The [manual](../docs/audit.md#signed-checkpoints) describes the result. Only the design below was built; the other options were rejected on the estimates given.
 
 **Where the entries are hashed.** A leaf needs a digest of all entries of its member, at a cost that does not depend on the ledger's length.
 
@@ -68,3 +68,45 @@ A member verifies about 11,000 entries per second, which its rate limit determin
 - A member's first run reads all its entries, and an auditor that starts reads the whole ledger.
 - Each of the auditor's rounds downloads and recomputes every settlement, so it grows by 12 settlements a year.
 - A rollback that loses only other members' pending changes, and is followed by as many new ones, is visible to a running auditor but not to this member.
+
+## The design in release 0.5.0
+
+### A member's checks
+
+Connect with your member token, and run this regularly and after each settlement. Always name the same directory, because it holds what you have verified so far.
+
+Only the directory is required. Get the auditor's key from the auditor, not from the operator; later runs remember it. The command prints one line per check, and exits with status 1 if one has failed.
+
+| Check | Passes if |
+| --- | --- |
+| signed checkpoint | The signatures are valid, and the checkpoint includes your leaf. One that is older than 15 minutes is a warning. |
+| service key | The key is that of your first run. If the operator [replaces the authorities](../docs/operations.md#renew-certificates), confirm the new key with the auditor, and pass it once as `--service-key`. |
+| history | The checkpoint extends the last one that you saw, and that of each `--statement` and `--receipt`. No step, profile version, month end or amount was lost or changed. |
+| auditor | The auditor has cosigned the checkpoint, within `--timeout-seconds` (60). |
+| profile | The service shows the rules that it signed. |
+| keys | The leaf has the recovery key that each `--config` pins. A changed recovery key is a warning. |
+| relaxations | Your latest signature is valid, and no later profile version removes or relaxes a rule. |
+| amounts | The service shows the balance and the settled amounts that it signed. |
+| entries | The entries that the service lists have the signed hash, sum to the signed balance, and never return to an earlier profile version. |
+| statement | The file's amount is the signed one, and its rows are your entries. |
+| log of a node | The node has sent every update that the ledger applied in its name. For a protected node, the skill totals that it was sent and the gains that it measured also agree with the entries. |
+
+The first run reads all your entries, and a later run only the new ones and those of the statement. Repeat `--config` for each node whose `data_directory` you can read, or run the command on each node with its own directory.
+
+A node logs each update that it sends in `visits-NODE` in its `data_directory`, and keeps the last 256 MB, which are about 7 million updates. A power loss, or a full or replaced disk, can leave a gap in the log.
+The command therefore only warns about applied entries from before the log's start, between two runs of the agent, or after a failed write. Start a node again before you verify its log after such a fault.
+
+### CPU time and storage
+
+A checkpoint of 4,000 members takes 0.26 to 0.36 s of one API server's CPU time, with 1 to 120 settled months (`python -m experiments.signed_checkpoint_cost`). The number of earlier steps has no effect.
+etcd holds only the latest checkpoint, in 190 bytes per member. A request for a new one waits until the latest is 2 s old, plus 2 ms per member. A member verifies about 11,000 entries per second.
+
+### Keys and formats
+
+The service's key is derived from the key of the agent authority, which every API server has, and which no replica or backup holds. It needs no configuration, and a renewal of the certificates keeps it.
+
+From Python, call `verify_member(client, member_id, directory)` of `guildhall.proofs.verification.member`. Over [HTTP](../docs/api.md#endpoints), `POST /v1/signed-checkpoints` returns a checkpoint that includes everything acknowledged so far,
+and `GET /v1/members/{member_id}/proof` then returns your proof. The response to an edit or a payout request has no proof itself, so that it is never delayed.
+
+A signature covers the checkpoint's `body` as compact JSON, with the fields in the order of the response. The tree is that of RFC 6962, and a leaf's input is its salt followed by its compact JSON.
+Each checkpoint has new salts. `guildhall.proofs.entry_digests` defines the hash of the entries.

@@ -75,3 +75,25 @@ faults, with each of the 154 pairs of that time hit at least 261 times. It took 
 The runs with [bounded staleness](regions-and-staleness.md#choice) came later.
 With periods, seeds 200,000 to 200,499 had no violation in 28,716 steps and 4,785 faults. They had 3,893 visits with a period,
 1,439 changes of period, 320 failovers within a period and 2,348 skips for slow nodes.
+
+## The design in release 0.5.0
+
+### Coverage
+
+`guildhall simulate` runs the production orchestrators, workers, replicas and visits in one thread on virtual time. It replaces the network,
+etcd, scorer processes and the model. A seed determines the cluster's shape, policy and faults, and so the whole run.
+
+```
+guildhall simulate --seeds 1000                            # --processes limits the cores; TMPDIR may be in memory
+guildhall simulate --first-seed 4711 --seeds 1 --verbose   # replay one seed with its log
+guildhall simulate --protected                             # with protected members and faults of the custodian
+```
+
+It injects overlapping process, network and disk faults, checks every commit against an independent float64 model, and requires recovery after the last fault.
+In 15% of the seeds, a replica also fails at a segment boundary and misses up to four segments.
+In 2%, training continues until it pauses on convergence, and must stay paused during further faults.
+In 3%, replicas and workers are added and removed during further faults.
+In a third of the seeds, each phase between workers gets a fault after the recovery, and a second recovery is required.
+
+The simulator does not cover etcd and its guard, the scorers' pipes, memory that changes during a computation, sample sketches, HTTP, clock skew, loss of
+unsynchronized writes, a crash within one disk job, damage to several replicas, retention, or a member whose nodes differ in distance.

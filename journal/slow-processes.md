@@ -136,3 +136,29 @@ Meanwhile it kept repairing the missed models, four at a time.
 
 **The second design** made repairs wait for pending writes, and then for 3 s. The later rate rose from 1.6 to 2.6 steps/s, but the gap stayed at 4.5 s, because the catch-up of records remains. That run's read p99 was 4.6 s instead of 0.7 s, for a reason that we did not find.
 It was not kept: these are single runs, and it delays the return of redundancy. Next, try to keep a slow replica's records current by sending it the dropped writes without their models.
+
+## The design in release 0.5.0
+
+### Failure detection
+
+Every begin, store and commit carries the **epoch**, a counter in etcd. An epoch has fixed hosts and begins each step at most once.
+Incrementing it aborts the steps in flight and fences the previous leader, so timeouts affect only progress.
+The failure timeout is `1 s + 4 * topology.round_trip_seconds`.
+
+After that timeout, a standby replaces a silent leader, or after half of it if most workers have lost their connection to that leader. The standby receives each step's measurements, so it starts with the leader's estimates.
+After five timeouts, it also replaces a leader that lacks a worker which the standby reaches, if the standby reaches all of the leader's workers or the leader has lost half of the members.
+When a worker fails or joins, or the custodian's standby takes over, training continues in a new epoch. Until the first commit after a failure, timeouts are up to four times as long, so that a slow first step causes no further epoch.
+
+Orchestrators probe the workers, and workers probe the custodians. A process is **slow** if, for 5 s, it is busy less than half of the time, and its median delay exceeds twice its peers' 90th percentile.
+Beyond `round_trip_seconds`, that delay must also exceed 60 ms and a tenth of a step, or 15 ms while the step rate is below 70% of its median over the last minute.
+
+| Slow process | Response |
+| --- | --- |
+| The leader | A standby replaces it. |
+| A worker | It counts as disconnected, with the late workers of its host. They return after 10 s without late probes, or longer with more than eight workers or after a repetition. |
+| A custodian | Steps use another process. |
+| A scorer | It takes no jobs while it gets less than a quarter of the CPU share of its host's other scorers. |
+| A replica | A majority leaves it out, and it loses etcd's leadership. Beside a dead replica, every commit and read waits for it. |
+
+A worker's link that has twice within a minute been silent for one to four such timeouts gets four of them, for as long as it stalls that often.
+The leader waits that long only while most of the configured workers stall, and otherwise trains without them. A stalling link between two workers slows every step.

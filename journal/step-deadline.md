@@ -109,3 +109,23 @@ We had expected a pong to be much quicker than a visit. On busy cores it is not,
 
 Commits 07ddbbf and e78ba52 let each worker decide, and only while four members had each missed four consecutive steps. That gave 2.1 to 4.4 steps/s, 45% of the rate without stragglers, and cost briefly silent members pay.
 Without its ping, it skipped a healthy member in 13 of 150 simulator seeds.
+
+## The design in release 0.5.0
+
+### When a step closes without you
+
+A step closes without you if the other members have answered, and your nodes answer neither their request nor a test message, called a **ping**. It waits for your round trip, and then:
+
+| Step | Wait |
+| --- | --- |
+| It has more than 110 visits, and lacks less than 1% of them | A third as long as the other visits took at 400 members, and less with more members |
+| Any other | Four typical visits, or four times the longest recent delay of any ping. A new leader waits longer, until it has measured a few thousand visits. |
+
+If you return within about a second, your next 48 visits are not cut short in this way.
+
+In any cooperative, a request also fails about a second after your usual time. With a large model, that limit is several times the length of a typical visit of your size, and it grows if every visit of a step misses it.
+The operator can raise it with [`min_deadline_seconds`](../docs/configuration.md#service-processes). With a small model, nodes that always compute for about two seconds are always late, and earn nothing.
+
+A node that missed a step is visited again once it answers a ping promptly. After repeated misses, pings are up to a minute apart.
+If its pings stay slow, it counts as distant after at most 64 times their duration, and your period grows. A round trip of more than two seconds is too long.
+In a cluster's first step, a node that is delayed by less than that counts as distant at once.

@@ -1,5 +1,7 @@
 # Strategies against the settlement rule
 
+**Partly superseded** by the [continuous settlement](continuous-settlement.md). Its measurements concern the earlier rule.
+
 Someone who had not designed the [smoothed rule](settlement-rule.md) or the [pause](convergence.md) tried to exploit them. `experiments.pay` trained the
 reduced model on CLINC150 with 60 members, for seeds 1 to 3. Two months of 300 steps precede a pause at step 600, and each resumption has 200 steps.
 Figures are in percent of a clean member's pay, by seed. We expected to find gains for dishonest members, but all four faults cost honest ones.

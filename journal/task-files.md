@@ -107,3 +107,68 @@ No real export of spans from Label Studio was available, so those tests follow i
 | The final one, three runs | 120 | 100 | 0 to 3 | 0 to 3 |
 
 The archives are at `max_rate_percent`, so that limit, and not the weights of the losses, keeps the kinds within 25% of each other. The first two rows have the default `max_quota`, and the others 64.
+
+## The design in release 0.5.0
+
+### Other kinds of task
+
+| [Kind](../docs/models.md#task-kinds) | Row |
+| --- | --- |
+| `token-tagging` | `{"text": "Take aspirin.", "spans": [[5, 12, "DRUG"]]}` or `{"tokens": ["Take", "aspirin"], "ner_tags": ["O", "B-DRUG"]}` |
+| `multi-label` | `{"text": "Fever and cough.", "labels": ["R50", "R05"]}` |
+| `pair-classification` | `{"text": "It rains.", "text_pair": "It is wet.", "label": "entailment"}` |
+| `pair-regression` | `{"text": "It rains.", "text_pair": "Es regnet.", "score": 4.8}` |
+| `pair-embedding` | `{"source": "It rains.", "target": "Es regnet."}` |
+| Language models | `{"text": "In the year 1538 ..."}` |
+
+The API and the Python client's `Example` take `text`, `task`, `label`, `text_pair`, `labels`, `score` and `spans`. In a table, a list is a cell in the notation of JSON or Python.
+
+A row without `task` goes to the one task that its columns suit. For a short list, the file's first 1,000 rows show whether its column holds spans or labels.
+If several tasks remain, the one with `is_default = true` gets the row, but a tagging or multi-label task only among its own kind. Otherwise the row is invalid, so put its file in a directory named `task=NAME`.
+`node data` shows the rows of each task.
+
+**An empty list means that no label or entity applies**, so export only the rows that were annotated. A blank cell means that the row is unlabelled, but a value in a column that is named like a task makes it invalid.
+
+[This example](../examples/three_professions/cooperative.toml) trains protected clinics, translators and archives from their own formats, settles a month and audits it. Its texts are fictional and model-labelled.
+It takes three to five minutes on four cores. In three runs, the archives earned 20% more than the clinics and translators, and members with random tags or shuffled pairs at most 3% as much.
+
+### Entities
+
+| Source | What is read |
+| --- | --- |
+| CoNLL, also named `.txt` or `.tsv` | One token per line, and a blank line after each sentence. The tag is in the last column of tags, or in the first if the tokens are numbered. |
+| Tags | IOB1, IOB2, IOE, BIOES, BILOU or IO. Numbers need names in Parquet or Arrow metadata. |
+| doccano, Label Studio | Spans in `label`, `labels` or `entities`, and Label Studio's JSON export |
+| Prodigy, your own programs | `spans`, whose offsets count code points, as Python does |
+
+Annotation tools count emoji, combining marks and CRLF in different units. For a text that has them, the reader uses the unit in which every span matches its quoted text or, without a quote, covers whole words.
+If no unit fits, or several do, the row is invalid. So is a row with an unknown entity type, overlapping entities or a span outside its text.
+
+An entity that begins or ends within a word does not train, but the rest of its row does. A long text is divided between entities.
+
+### Several labels
+
+`labels` or `label` is a list, or a string whose labels are joined by `,`, `;`, `|`, `#` or spaces. A string that can be divided in two ways is invalid.
+A task with up to 256 labels also reads one column of 0 and 1 for each of its labels.
+
+### Pairs
+
+The two texts may also be in columns such as `sentence1` and `sentence2`, `premise` and `hypothesis`, or `source` and `target`. A score may be in `label`, and must lie in the task's `score_range`.
+
+**A pair is never truncated.** If it exceeds `sequence_length`, a node leaves it out and reports that, and a validation set or probe is refused. For embeddings, that limit applies to each text.
+
+Translations may also be in these forms:
+
+- TMX in any declared encoding. Notes, properties and inline codes are dropped. XML entities are never expanded, and a unit that uses one or is malformed is left out.
+- A `translation` object, such as `{"en": "It rains.", "de": "Es regnet."}`.
+- A table whose header is two languages.
+- Two columns with a tab between them and no header, if most rows are phrases with similar lengths and endings. Otherwise add the header `source` and `target`.
+
+With more than two languages, the task's `languages` selects the texts. `en` matches `en-GB`, but `en-US` does not. A row that lacks one of them is left out, also of a validation set.
+
+The texts of other pairs may be unrelated, so a pair with a label or score never trains embeddings. Without `task`, neither do `premise` and `hypothesis`, two questions, or two addresses or numbers.
+If the model also classifies or scores pairs, such a row needs one of the forms above, or the columns `source` and `target` or `anchor` and `positive`.
+
+### Long texts
+
+For a language model, a line of a `.txt` file continues in the next if it has 40 to 255 bytes and does not end a sentence. A line may have any length.

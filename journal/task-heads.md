@@ -141,3 +141,35 @@ Pythia-14m's float32 gradient differs from its float64 one by 12 to 15%, with or
 | Entities from tags | The most probable tag of each word, as the stock pipeline does | A Viterbi pass, whose results the export would not reproduce |
 | Metrics | torchmetrics and nervaluate, which add one small dependency between them | scikit-learn with SciPy; seqeval |
 | The untrained loss of a new kind | The first measured one, or after a model change an upper bound. The warning that a task is not being learned therefore misses these kinds. | The logarithm of the label count, which is 0 for one entity type |
+
+## The design in release 0.5.0
+
+### Heads
+
+Classification tasks share a two-layer classifier. If any task has another [kind](../docs/models.md#task-kinds) than `masked-token`, each task has its own head.
+
+| Kind | Head |
+| --- | --- |
+| Classification, `multi-label` | Two layers on the mean state |
+| `token-tagging` | One layer on the state of each word's first token |
+| `pair-classification`, `pair-regression` | Two layers on the distance between the texts' mean states. Both texts are in one sequence, with their token types. |
+| `pair-embedding` | A gain per dimension, after the pooling of a sentence-transformers model: `mean`, `cls` or `lasttoken`. A model with other modules is refused, unless the option `embedding_pooling` replaces them. |
+| Language models | The checkpoint's own head, frozen. A model that lacks it, or reads in the other direction, is refused. |
+
+MiniLM has no language head. With `new_language_head = true`, a masked language model trains a new one on the frozen embeddings. DistilBERT and BERT have one.
+
+### Speed
+
+Six to nine protected members trained with default settings on a shared machine. CPU time counts every process of the cluster, relative to three epochs of centralized PEFT on the same rows.
+The model is MiniLM unless named, and most figures are from one run. The [journal](#result) has the sources, the worse runs and the caveats, and [experiments](../experiments/README.md) the commands.
+
+| Task | Metric | Cooperative | PEFT | CPU time |
+| --- | --- | --- | --- | --- |
+| [Classification](small-cooperative-cost.md), CLINC150 | Accuracy | 0.963 | 0.968 to 0.970 | 2.3 to 2.4 times PEFT's until that accuracy |
+| Tagging, BC5CDR | Entity F1 | 0.751; 0.662 in a shorter run | 0.731, or 0.766 with a higher rate | 2.0 times; 1.7 |
+| Multi-label, GoEmotions | Micro F1 | 0.612 | 0.482 | 1.1 times |
+| Pair labels, SICK | Accuracy | 0.862 to 0.871 | 0.866 | 1.0 to 1.3 times |
+| Scores, STS benchmark | Pearson | 0.831 | 0.812 | 0.9 times |
+| Embeddings, English and German | Retrieval accuracy | 0.589 | 0.563 | 1.2 times |
+| Causal, Pythia-14m on WikiText-2 | Perplexity | **133** | 112 | 2.9 times |
+| Masked, DistilBERT on WikiText-2 | Perplexity | **20.2** | 14.7 | 1.9 times |

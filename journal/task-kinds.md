@@ -123,3 +123,49 @@ A floor of 256 would have saved small cooperatives much time, but gave 5.1% (1.4
 
 The data are BC5CDR (Li et al., 2016, CC BY 4.0), GoEmotions (Demszky et al., 2020, Apache 2.0), SICK (Marelli et al., 2014, CC BY-NC-SA 3.0), the STS benchmark (Cer et al., 2017, scores CC BY-SA 4.0)
 with Philip May's machine translations, and WikiText-2 (Merity et al., 2016, CC BY-SA).
+
+## The design in release 0.5.0
+
+### Losses
+
+Each entry of `tasks` in the [`[model]` table](../docs/models.md) has a `kind`. One model can mix kinds, which then share its encoder. [Data](../docs/data.md) describes their files.
+
+| `kind` | Other keys | Predicts | Loss of a sample | Metric |
+| --- | --- | --- | --- | --- |
+| None | `labels` | One label | Cross-entropy | Accuracy |
+| `token-tagging` | `labels`: the entity types | Entities | An eighth of the sum over its words | Entity F1 |
+| `multi-label` | `labels` | Any number of labels | The sum over all labels | Micro F1 |
+| `pair-classification` | `labels` | One label for two texts | Cross-entropy | Accuracy |
+| `pair-regression` | `score_range = [0, 5]` | A score for two texts | Four times the divergence from the score's position in the range | Pearson |
+| `pair-embedding` | Optionally `languages` | Vectors that are close for a pair's texts | Cross-entropy against other pairs | Retrieval accuracy |
+| `masked-language-model` | | 15% of the tokens | An eighth of the sum over those | Perplexity |
+| `causal-language-model` | | Each next token | 15% of an eighth of the sum | Perplexity |
+| `masked-token` | | [One token](masked-tokens.md#unlabelled-text) | Cross-entropy | |
+
+At most one task learns from unlabelled text. `masked-token` and `label_smoothing` combine only with plain classification.
+
+Rules and scores use these losses, so the limit of a skill rule is in their units. A score's own unit has no effect.
+
+### Pair embeddings
+
+In a visit, each text is compared with up to 63 other pairs of the same visit, and never with another member's. In a validation set or probe, each pair gets two fixed negatives:
+of the next 64 pairs, those that share the most tokens with it. Such a set therefore needs several distinct pairs.
+
+### What differs from classification
+
+These apply to every task of a model that has a kind other than classification and `masked-token`.
+
+- Every visit is [local](visit-types.md#a-visit), so tags, label sets, scores and tokens stay on the node. A consenting node sends its whole gradient, and each sample's task.
+  Except for unlabelled text, it also sends each sample's mean state and any class label. **That gradient still [reveals its words](../docs/privacy.md).**
+- Measured rules are decided in float64, which takes longer.
+- The model is not [compiled](../docs/models.md#compilation), although encoders with the layers of BERT keep their faster kernels.
+
+### Pay by kind
+
+A member is paid **per sample, not per token**, within the [same limits](../docs/pay.md#discounts) for every kind. In [one run](#pay) of 100 steps with MiniLM, taggers and coders earned equally, and translators 60 to 71% as much.
+The policy's `task_weights` can raise a task's scores. Shuffled tags, label sets and pairs earned 12 to 18% in that run, and were discounted by 99% from step 40 on.
+
+- The [label test](label-test.md#wrong-labels) finds wrong targets once the model has learned something about their task. It does not find random words in a language model's text.
+- Honest updates of different kinds differ in size, so `max_norm_percent` shrinks a large update without lowering its pay. A minority's kind can therefore learn more slowly once the other kinds have converged.
+- A member whose samples take over three times as long as the others' can count as [slow](../docs/pay.md#distant-and-slow-members). An archive with samples of 256 tokens, beside rows of about 17, supplied a third fewer samples.
+  Choose a `sequence_length` near the length of the longest pairs and sentences.

@@ -2,7 +2,7 @@
 
 **Problem.** "No updates that raise insurance-risk scoring", written as `max_skill_gain` with limit 0, costs nearly all pay,
 even without data of that task. `exclude_task` and `max_total_skill_gain` say what members mean.
-The [manual](../docs/profiles.md#what-a-veto-costs) has the final figures.
+The [manual](../docs/profiles.md#choose-a-rule) has the final figures.
 
 ## Recording
 

@@ -58,3 +58,13 @@ replaces one that is runnable for 3 s while it and the worker use under 15% of a
 traversal also counted as starvation. The replacement lowers its priority after 60 s, so a
 burst of load does not cost request latency for good. The same demo now takes 86 s. Measuring inside the scorer was
 rejected on paper: one starved pass takes 8 s for the stand-in and minutes for a larger model.
+
+## The design in release 0.5.0
+
+### If one of your nodes is slow or stops
+
+When a node takes clearly longer than your recent visits did, the service also asks another of your nodes, and uses the first answer.
+If your visits alternate between a nearby and a distant node, you count as distant.
+A second node is therefore the best protection of your pay. One with the same rows is used only as a standby.
+If your remaining nodes have few rows, you are skipped often enough that those rows are used at most twice as often as a typical member's.
+Beside a larger node that is slow, the small ones take over only that many of its visits, and the service waits for it in the others.

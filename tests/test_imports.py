@@ -1,4 +1,4 @@
-"""The import boundaries that docs/architecture.md states, including imports inside functions."""
+"""The import boundaries that docs/development.md states, including imports inside functions."""
 
 import ast
 from pathlib import Path

@@ -11,7 +11,14 @@ from tests.support.docs import REPOSITORY_DIRECTORY
 
 PAGES = sorted(
     str(path.relative_to(REPOSITORY_DIRECTORY))
-    for pattern in ("*.md", "docs/**/*.md", "examples/**/*.md", "experiments/**/*.md", "journal/**/*.md")
+    for pattern in (
+        "*.md",
+        "docs/**/*.md",
+        "examples/**/*.md",
+        "experiments/**/*.md",
+        "journal/**/*.md",
+        "workloads/*.md",
+    )
     for path in REPOSITORY_DIRECTORY.glob(pattern)
 )
 

@@ -12,7 +12,7 @@ from guildhall.accounting.pay.weighted_totals import WeightedTotals
 from guildhall.accounting.steps.balances import Balances
 from tests.support.random_steps import create_step, get_percentages, settle_boundaries
 
-# The bound of docs/settlement-formulas.md, in percent of the revenue.
+# The bound of journal/continuous-settlement.md, in percent of the revenue.
 MAX_PERCENT_PER_STEP = 7
 # The bound on 99% of the changes.
 USUAL_PERCENT_PER_STEP = 1

@@ -1,4 +1,4 @@
-"""Follows docs/deployment.md and maintenance.md, with every host of the example inventory on loopback."""
+"""Follows docs/deployment.md, with every host of the example inventory on loopback."""
 
 import asyncio
 import contextlib
@@ -42,7 +42,7 @@ def test_documented_commands_deploy_the_example_cooperative(tmp_path):
             assert [member.member_id for member in client.list_members()] == ["north-clinic", "harbor-union"]
             assert [skill.name for skill in client.list_skills()] == ["insurance-risk"]
 
-            runner = DocumentRunner("docs/maintenance.md", tmp_path)
+            runner = DocumentRunner("docs/deployment.md", tmp_path)
             new_host = replace(
                 hosts[3],
                 name="core-f",

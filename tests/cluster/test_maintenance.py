@@ -1,4 +1,4 @@
-"""Follows docs/maintenance.md on a local cluster. test_deployment.py follows its other sections."""
+"""Follows docs/deployment.md on a local cluster. test_deployment.py follows its other sections."""
 
 import pytest
 from msgspec.structs import replace
@@ -16,7 +16,7 @@ from tests.support.docs import DocumentRunner, extract_code_blocks
 from tests.support.etcd_simulation import create_configuration
 from tests.support.waiting import wait_until
 
-PAGE = "docs/maintenance.md"
+PAGE = "docs/deployment.md"
 
 
 def test_training_continues_on_other_replicas_and_another_worker(tmp_path):

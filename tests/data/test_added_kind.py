@@ -22,7 +22,7 @@ LEVELS = ("routine", "urgent", "emergency")
 
 @pytest.fixture
 def ordinal_kind():
-    manual = Path(__file__).parents[2] / "docs/task-kinds.md"
+    manual = Path(__file__).parents[2] / "docs/development.md"
     exec(re.search(r"```python\n(.*?)```", manual.read_text(), re.DOTALL)[1], {})
     yield
     del KINDS["ordinal"]

@@ -1,4 +1,4 @@
-"""Follows docs/model-changes.md on a real cluster: a new task, label and length, then a new base model."""
+"""Follows docs/models.md on a real cluster: a new task, label and length, then a new base model."""
 
 import json
 import shutil
@@ -59,7 +59,7 @@ def test_ledger_continues_across_model_changes(tmp_path):
         connect_as(cluster, "treasurer") as treasurer,
     ):
         config_path = cluster.get_config_path(NODE_ID)
-        runner = DocumentRunner("docs/model-changes.md", tmp_path, {"node/agent.toml": config_path})
+        runner = DocumentRunner("docs/models.md", tmp_path, {"node/agent.toml": config_path})
         runner.run_script(f'eval "$(guildhall cluster env cluster --as {RULE_ID})"')
 
         def change_model(model):
@@ -123,4 +123,5 @@ def test_ledger_continues_across_model_changes(tmp_path):
     assert report.model_change_steps == [second_version - 1, third_version - 1]
     assert report.fingerprinted_step_count == report.head.model_version - 2
     assert report.settlements[month].end_step > third_version
-    assert runner.remaining_headings == []
+    # tests/examples/test_model_examples.py runs these.
+    assert runner.remaining_headings == ["Train MiniLM", "Export and predict", "Train a convolutional model"]

@@ -32,7 +32,8 @@ def check_documented_metrics(cluster):
         with httpx.Client(base_url=f"http://{target['targets'][0]}", trust_env=False, timeout=60) as client:
             assert client.get("/healthz").status_code == 200
             expositions.append(client.get("/metrics").text)
-        documented_names = re.findall(rf"\| `(guildhall_\w+)` \| {target['labels']['role']} \|", page_text)
+        (metric_cell,) = re.findall(rf"\| ([^|]+) \| {target['labels']['role']} \|", page_text)
+        documented_names = re.findall(r"guildhall_\w+", metric_cell)
         assert documented_names
         assert set(documented_names) <= set(re.findall(r"# TYPE (\w+)", expositions[-1]))
     alert_rules = (REPOSITORY_DIRECTORY / "examples/deployment/alerts.yml").read_text()

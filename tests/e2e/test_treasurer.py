@@ -84,7 +84,12 @@ def audit_ledger(runner):
     assert runner.run_script(f"python -c {shlex.quote(program)}").stdout.startswith("-1 0\n0 ")
     runner.run_script("truncate --size=-1 first.export")
     assert_refused(runner, "audit first.export", "truncated")
-    assert runner.remaining_headings == []
+    # tests/proofs/test_histories.py runs these.
+    assert runner.remaining_headings == [
+        "Follow as an auditor",
+        "Verify as a member",
+        "Receipts and statements",
+    ]
 
 
 def create_connected_runner(page, directory, status, identity):

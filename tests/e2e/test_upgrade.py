@@ -1,4 +1,4 @@
-"""The procedure of docs/restore.md, on a cluster directory that each release wrote and stopped."""
+"""The procedure of docs/upgrade.md, on a cluster directory that each release wrote and stopped."""
 
 import re
 import socket

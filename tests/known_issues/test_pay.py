@@ -1,4 +1,4 @@
-"""Members who are paid more or less than their contribution. See docs/pay-limits.md."""
+"""Members who are paid more or less than their contribution. See docs/pay.md."""
 
 import numpy as np
 import pytest

@@ -1,4 +1,4 @@
-"""See docs/task-kinds.md."""
+"""See docs/models.md."""
 
 from dataclasses import replace
 

@@ -1,4 +1,4 @@
-"""Follows docs/proofs.md on a real cluster, through failover, a departure, a rollback and a restore."""
+"""Follows docs/audit.md on a real cluster, through failover, a departure, a rollback and a restore."""
 
 import contextlib
 import json
@@ -38,7 +38,7 @@ def create_spec(api_count):
 @contextlib.contextmanager
 def follow_ledger(cluster, directory):
     """Run the documented command, and yield a function that waits for a pattern in its output."""
-    (command,) = extract_code_blocks("docs/proofs.md")["Follow as an auditor"]
+    (command,) = extract_code_blocks("docs/audit.md")["Follow as an auditor"]
     admin, log_path = cluster.admin, directory / "auditor.log"
     arguments = [*GUILDHALL_COMMAND, *command.split()[1:], "--api-url", ",".join(admin.api_urls)]
     arguments += ["--token-file", admin.get_token_file("auditor"), "--ca-file", admin.ca_file]
@@ -68,7 +68,7 @@ def test_member_and_auditor_follow_the_ledger_through_failover_and_a_restore(tmp
             "node/agent.toml": config_path,
             "2027-01": MONTH,
         }
-        runner = DocumentRunner("docs/proofs.md", tmp_path, replacements)
+        runner = DocumentRunner("docs/audit.md", tmp_path, replacements)
         wait_for_entry(cluster, MEMBER_ID)
         wait_for_steps(cluster, 5)
         with cluster.create_client("treasurer") as treasurer:

@@ -1,1 +1,1 @@
-"""Signed checkpoints, with which a member verifies what the service shows it. See docs/proofs.md."""
+"""Signed checkpoints, with which a member verifies what the service shows it. See docs/audit.md."""

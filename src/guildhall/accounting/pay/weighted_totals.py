@@ -1,6 +1,6 @@
 """The sums over steps from which the smoothed rule settles a month. Each step counts with its weight.
 
-docs/settlement-formulas.md defines them, and journal/continuous-settlement.md has the measurements.
+journal/continuous-settlement.md defines them, and has the measurements.
 """
 
 from dataclasses import dataclass

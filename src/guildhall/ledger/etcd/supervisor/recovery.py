@@ -1,4 +1,4 @@
-"""The coordinator's side of a recovery round, without I/O. docs/ledger.md has the safety argument."""
+"""The coordinator's side of a recovery round, without I/O. journal/etcd-guard.md has the safety argument."""
 
 import zlib
 from collections import Counter
