@@ -11,6 +11,7 @@ from guildhall.proofs.checkpoints import AuditedCheckpoint
 from guildhall.proofs.signatures import sign_message
 from guildhall.transport.certificates import create_key_and_request
 from tests.support.api import assert_problem, create_client, create_examples, send_request
+from tests.support.webhook_receiver import run_receiver
 
 # The {member_id} of each path is that of "member" and "enrollment".
 CALLERS = {"operator", "treasurer", "auditor", "member", "other_member", "enrollment", "other_enrollment"}
@@ -65,6 +66,9 @@ ALLOWED_CALLERS = {
     "GET /v1/members/{member_id}": STAFF | {"member"},
     "PUT /v1/members/{member_id}": {"operator"},
     "PUT /v1/members/{member_id}/sample-limit": {"operator"},
+    "PUT /v1/members/{member_id}/webhook": {"operator"},
+    "GET /v1/members/{member_id}/webhook": {"operator", "member"},
+    "DELETE /v1/members/{member_id}/webhook": {"operator"},
     "DELETE /v1/members/{member_id}": {"operator", "member"},
     "POST /v1/members/{member_id}/nodes/{node_id}/enrollment": {"enrollment"},
     "POST /v1/members/{member_id}/nodes/{node_id}/certificates": {"member"},
@@ -98,7 +102,8 @@ MEMBER_ID, OTHER_MEMBER_ID, NODE_ID = "member-000", "member-001", "spare-node"
 class Scenario:
     """Sends a valid request to any endpoint, so that only the caller decides the outcome."""
 
-    def __init__(self, cluster, clients, http):
+    def __init__(self, cluster, clients, http, receiver):
+        self._webhook = {"url": receiver.url, "secret": receiver.secret, "allow_private_address": True}
         self._cluster, self._operator, self._http = cluster, clients["operator"], http
         self._csr_pem = create_key_and_request()[1]
         self._signing_key = require_signing_key(
@@ -121,8 +126,9 @@ class Scenario:
         self.restore_state()
 
     def restore_state(self):
-        """Recreate what a successful write can remove: the membership, the node and an enrollment token."""
+        """Recreate what a successful write can remove: the membership, a webhook, the node and a token."""
         self._operator.admit_member(MEMBER_ID)
+        self._operator.set_webhook(MEMBER_ID, **self._webhook)
         with create_client(
             self._cluster, self._operator.issue_token("enrollment", MEMBER_ID).token
         ) as client:
@@ -170,6 +176,7 @@ class Scenario:
                 "signed_profile": sign_context(self._signing_key, context, "confirmation"),
             },
             "{member_id}": {"discount_percent": 10, "reason": "Repeated rows"},
+            "webhook": self._webhook,
             "currency": {"decimal_count": 2},
             "reconciliation": {"revenue_cents_by_month": {}, "payments": []},
             "payment": {"payment_reference": "transfer-1"},
@@ -180,7 +187,9 @@ class Scenario:
 
 @pytest.fixture(scope="module")
 def scenario(cluster, clients, http):
-    return Scenario(cluster, clients, http)
+    with run_receiver() as receiver:
+        yield Scenario(cluster, clients, http, receiver)
+        clients["operator"].remove_webhook(MEMBER_ID)
 
 
 def test_table_lists_every_endpoint(http):

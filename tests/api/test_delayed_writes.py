@@ -19,6 +19,7 @@ from guildhall.api.app import OPERATIONS, create_app
 from guildhall.api.context import Services
 from guildhall.api.renewals import MAX_SUCCESSOR_COUNT
 from guildhall.api.tickets import MAX_EARLIER_REQUEST_COUNT
+from guildhall.client.webhooks import create_secret
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Example, encode_examples
@@ -66,7 +67,14 @@ RENEWAL = Write(f"POST {NODE_PATH}/certificates", "member", {"csr_pem": CSR_PEM,
 PAY_RULES = create_pair("PUT /v1/pay-rules", PayRules(max_rate_percent=150), PayRules(max_rate_percent=250))
 PAUSES = create_pair("PUT /v1/training/pause", {"is_paused": True}, {"is_paused": False})
 SETTLEMENT = Write("POST /v1/months/{month}/settlement", "treasurer", {"revenue_cents": 1, "end_early": True})
+WEBHOOK = Write(
+    "PUT /v1/members/{member_id}/webhook",
+    "operator",
+    {"url": "https://a.invalid/", "secret": create_secret()},
+)
+WEBHOOKS = WEBHOOK, Write("DELETE /v1/members/{member_id}/webhook", "operator")
 OPPOSITE_PAIRS = [
+    WEBHOOKS,
     PAUSES,
     PAY_RULES,
     create_pair("PUT /v1/training/policy", {"learning_rate": 0.1}, {"learning_rate": 0.2}),
@@ -85,7 +93,9 @@ OPPOSITE_PAIRS = [
         Write(f"POST {NODE_PATH}/enrollment", "enrollment", {"csr_pem": CSR_PEM, "replace_existing": True}),
     ),
 ]
-OPPOSITE_PAIRS += [pair[::-1] for pair in OPPOSITE_PAIRS if pair is PAUSES or pair[0].role != "operator"]
+OPPOSITE_PAIRS += [
+    pair[::-1] for pair in OPPOSITE_PAIRS if pair in (PAUSES, WEBHOOKS) or pair[0].role != "operator"
+]
 RESTORE_WRITES = [
     Write("POST /v1/restore/review", "operator", {"member_ids": ["alder"]}),
     Write("POST /v1/members/{member_id}/profile/confirmation", "member", {"version": 0}),

@@ -105,4 +105,4 @@ def test_agent_with_several_connections_counts_once():
     pool = create_pool(*"abcd")
     for index, name in enumerate(pool.statuses):
         pool.statuses[name] = replace(STATUS, node_indexes=frozenset({index, 8, 9}))
-    assert (create_pool().count_agents(), pool.count_agents()) == (0, 6)
+    assert [len(each.get_connected_node_indexes()) for each in (create_pool(), pool)] == [0, 6]

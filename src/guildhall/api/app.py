@@ -28,6 +28,7 @@ from guildhall.api.routes import (
     proofs,
     restores,
     tokens,
+    webhooks,
 )
 from guildhall.errors import UnavailableError
 from guildhall.schemas import ServerHealth
@@ -43,6 +44,7 @@ GROUPS = [
         profiles,
         datasets,
         members,
+        webhooks,
         tokens,
         months,
         pay,

@@ -12,6 +12,7 @@ from guildhall.api.overload import ReadAdmission, RefusalPacer
 from guildhall.api.rate_limits import RequestQueues
 from guildhall.api.reader import LedgerReader
 from guildhall.api.views import ViewThrottle
+from guildhall.api.webhooks.sender import WebhookSender
 from guildhall.config import Topology
 from guildhall.config.cluster import ConfigurationTracker
 from guildhall.data.tokenizer import Tokenizer
@@ -19,7 +20,7 @@ from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.control.admission import Precondition
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace.transactions import RevisionCondition
-from guildhall.ledger.keyspace.write_guard import WriteGuard
+from guildhall.ledger.keyspace.write_guard import GuardedStore, WriteGuard
 from guildhall.ledger.months.treasury import Treasury
 from guildhall.proofs.signatures import derive_service_key
 from guildhall.system.loading_cache import LoadingCache
@@ -42,6 +43,7 @@ class Services:
         self.tokenizers: LoadingCache[Tokenizer] = LoadingCache(max_size=1)
         self.monitor = ClusterMonitor(ledger, tracker)
         self.signer = CheckpointSigner(ledger, derive_service_key(agent_authority.key))
+        self.webhooks = WebhookSender(ledger)
         self.long_task_lock = asyncio.Lock()
         self.queues = RequestQueues(self._count_members)
         self.reads = ReadAdmission(self.views.read_view)
@@ -62,12 +64,17 @@ class RequestContext:
     caller: TokenIssued
     # The linearizable read that authenticated caller. A read request answers from it.
     view: LedgerView
-    # Accompanies the writes of append_change and treasury.
+    # Accompanies the writes of append_change, store and treasury.
     guard: WriteGuard = field(default_factory=WriteGuard)
 
     @property
     def ledger(self) -> LedgerClient:
         return self.services.ledger
+
+    @property
+    def store(self) -> GuardedStore:
+        """The store for writes on behalf of caller."""
+        return GuardedStore(self.ledger.store, self.guard)
 
     @property
     def treasury(self) -> Treasury:

@@ -44,6 +44,7 @@ async def serve_api(config: ApiConfig, tracker: ConfigurationTracker) -> None:
         tasks.create_task(services.monitor.poll_replicas())
         tasks.create_task(services.monitor.poll_leader())
         tasks.create_task(services.signer.sign_periodically())
+        tasks.create_task(services.webhooks.send_periodically())
         tasks.create_task(prepare_month_histories(ledger.store, ledger.replicas, ledger.metadata.read_view))
         NODE_EXPIRY.set_function(lambda: get_earliest_node_expiry(ledger.metadata.latest_view))
         app = create_app(services)

@@ -31,6 +31,7 @@ from guildhall.schemas.operations import TICKET_HEADER, UPLOAD_SECONDS_PER_BYTE,
 from guildhall.schemas.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
 from guildhall.schemas.problems import AuthenticationError, SupersededError
 from guildhall.schemas.quality import Quality
+from guildhall.schemas.webhooks import DEFAULT_NODE_TIMEOUT_SECONDS, WebhookInfo, WebhookRequest
 from guildhall.system.durable_files import replace_file_atomically
 from guildhall.transport.http import FailoverSession, QueryValue
 
@@ -322,6 +323,29 @@ class Client:
     def set_sample_limit(self, member_id: str, max_sample_count: int | None) -> schemas.MemberInfo:
         body = schemas.SampleLimitRequest(max_sample_count)
         return self._call("PUT", f"{_get_member_path(member_id)}/sample-limit", schemas.MemberInfo, body)
+
+    def set_webhook(
+        self,
+        member_id: str,
+        url: str,
+        secret: str,
+        allow_private_address: bool = False,
+        node_timeout_seconds: int = DEFAULT_NODE_TIMEOUT_SECONDS,
+    ) -> WebhookInfo:
+        """guildhall.client.webhooks creates a secret, and verifies the requests that url receives."""
+        body = WebhookRequest(
+            url=url,
+            secret=secret,
+            allow_private_address=allow_private_address,
+            node_timeout_seconds=node_timeout_seconds,
+        )
+        return self._call("PUT", f"{_get_member_path(member_id)}/webhook", WebhookInfo, body)
+
+    def get_webhook(self, member_id: str) -> WebhookInfo:
+        return self._call("GET", f"{_get_member_path(member_id)}/webhook", WebhookInfo)
+
+    def remove_webhook(self, member_id: str) -> None:
+        self._send_request("DELETE", f"{_get_member_path(member_id)}/webhook", httpx.Response.read, {})
 
     def enroll_node(
         self, member_id: str, node_id: str, csr_pem: str, replace_existing: bool = False

@@ -12,7 +12,12 @@ from guildhall.errors import ExpiredError, FencedError, GuildhallError, Unavaila
 from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.keyspace.transactions import TransactionStore
 from guildhall.ledger.replication.replica_client import ReplicaClient
-from guildhall.ledger.training.leadership import EarlierReleaseError, Leadership, LeaderStatus
+from guildhall.ledger.training.leadership import (
+    EarlierReleaseError,
+    Leadership,
+    LeaderStatus,
+    encode_node_indexes,
+)
 from guildhall.orchestrator.connections import WorkerConnections
 from guildhall.orchestrator.election import (
     CutOffDetector,
@@ -176,6 +181,7 @@ class Orchestrator:
             progress, version = committed.progress, committed.head.model_version
             stopped_count = count_stopped_members(progress, version)
             stopped_tasks = list_stopped_tasks(progress, committed.state.control, version)
+        node_indexes = self._pool.get_connected_node_indexes()
         return LeaderStatus(
             stopped_member_count=stopped_count,
             stopped_tasks=stopped_tasks,
@@ -185,7 +191,8 @@ class Orchestrator:
             warming_workers=self._list_warming_workers(now),
             # A leader that cannot train may be about to yield, and its standby must then not wait longer.
             is_recovering=self._congestion_detector.is_recovering(now) and not pause_reason,
-            agent_count=self._pool.count_agents(),
+            agent_count=len(node_indexes),
+            connected_nodes=encode_node_indexes(node_indexes),
             ready_member_count=len(
                 frozenset[str]().union(*(status.ready_member_ids for status in self._pool.statuses.values()))
             ),

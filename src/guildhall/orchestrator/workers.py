@@ -160,8 +160,8 @@ class WorkerPool:
     def get_repeated_failure(self) -> str | None:
         return self.failure_reasons[-1] if len(self.failure_reasons) > 1 else None
 
-    def count_agents(self) -> int:
-        return len(frozenset[int]().union(*(status.node_indexes for status in self.statuses.values())))
+    def get_connected_node_indexes(self) -> frozenset[int]:
+        return frozenset[int]().union(*(status.node_indexes for status in self.statuses.values()))
 
     def _exclude_broken_links(self, names: list[str]) -> list[str]:
         """Remove workers from names until none reports another as unreachable.

@@ -56,6 +56,8 @@ TRAITS_BY_OPERATION = {
     "PUT /v1/members/{member_id}/sample-limit": Traits(subject="sample-limit/{member_id}"),
     "GET /v1/members/{member_id}/signing-context": Traits("edit", serves_veto=True),
     "GET /v1/members/{member_id}/steps/{step}/inputs": Traits("bulk"),
+    "DELETE /v1/members/{member_id}/webhook": Traits(subject="webhook/{member_id}"),
+    "PUT /v1/members/{member_id}/webhook": Traits(subject="webhook/{member_id}"),
     "GET /v1/models/{version}/optimizer-state": Traits("bulk"),
     "GET /v1/models/{version}/weights": Traits("bulk"),
     "PUT /v1/months/{month}/adjustments/{member_id}": Traits(subject="adjustment/{month}/{member_id}"),

@@ -40,6 +40,8 @@ REVOCATIONS = PREFIX + "revocations/"
 # By month, in a restored ledger; see PayoutTable.
 RECONCILED = PREFIX + "reconciled/"
 LOST_MONTHS = PREFIX + "lost-months"
+# By member_id; see api.webhooks. The values contain secrets, so no export may include them.
+WEBHOOKS = PREFIX + "webhooks/"
 
 NUMBER_WIDTH = 20
 

@@ -1,9 +1,11 @@
 """The orchestrator's transactions: election, heartbeat, begin and commit. The epoch fences all of them."""
 
 import secrets
-from collections.abc import Mapping
+import zlib
+from collections.abc import Collection, Mapping
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 
 from guildhall.accounting.control.events import Event
@@ -54,9 +56,20 @@ class LeaderStatus(Struct, frozen=True):
     warming_workers: tuple[str, ...] = ()
     # See CongestionDetector.
     is_recovering: bool = False
+    # See encode_node_indexes. None if the leader runs an earlier release.
+    connected_nodes: bytes | None = None
 
     def is_worker_ready(self, name: str) -> bool:
         return name in self.live_workers and name not in self.warming_workers
+
+
+def encode_node_indexes(indexes: Collection[int]) -> bytes:
+    """Return a compressed bitmap, because every heartbeat and every view carries it."""
+    return zlib.compress(np.packbits(np.bincount(np.fromiter(indexes, np.int64))).tobytes())
+
+
+def decode_node_indexes(data: bytes) -> set[int]:
+    return set(np.flatnonzero(np.unpackbits(np.frombuffer(zlib.decompress(data), np.uint8))).tolist())
 
 
 class Leader(Struct, frozen=True):

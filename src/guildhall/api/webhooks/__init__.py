@@ -1,0 +1,1 @@
+"""Notifies members through their webhooks. See journal/webhooks.md."""

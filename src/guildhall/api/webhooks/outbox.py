@@ -1,0 +1,124 @@
+"""A member's webhook with its undelivered events, and how the ledger's state adds to them.
+
+Events result from comparing the ledger with what the outbox has already announced. So no other writer knows
+about webhooks, and an event that occurs while no API server runs is found afterward.
+"""
+
+import secrets
+from collections.abc import Mapping
+from typing import NamedTuple, Self
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from guildhall.accounting.control.state import Member
+from guildhall.ledger.control.metadata import LedgerView
+from guildhall.schemas.webhooks import WebhookEvent, WebhookEventType, WebhookRequest
+from guildhall.transport.certificates import EXPIRY_WARNING_INTERVAL, get_serial_expiry
+
+# A further event drops the oldest one.
+MAX_PENDING_COUNT = 64
+# The delay doubles with each consecutive failure, up to this.
+MAX_RETRY_DELAY_SECONDS = 3600
+# A failed attempt drops the events that are older.
+MAX_EVENT_AGE_SECONDS = 3 * 86_400
+
+
+class Stoppage(NamedTuple):
+    """Why a node does not train, and the Unix time at which this process first saw that it does not."""
+
+    reason: str
+    start_time: float
+
+
+class Fact(NamedTuple):
+    """Announced once, for as long as it holds."""
+
+    type: WebhookEventType
+    data: dict[str, str | int]
+
+
+class Outbox(Struct, frozen=True, omit_defaults=True):
+    webhook: WebhookRequest
+    # The keys of the facts that have an event.
+    announced: frozenset[str]
+    # Delivered in order.
+    pending: tuple[WebhookEvent, ...] = ()
+    # The Unix time before which no server sends: during another one's attempt, and after a failure.
+    next_attempt_time: float = 0.0
+    failure_count: int = 0
+    last_error: str | None = None
+    delivered_count: int = 0
+    dropped_count: int = 0
+
+    def add_event(self, view: LedgerView, member_id: str, fact: Fact, now: float) -> Self:
+        event_id = f"evt_{secrets.token_hex(16)}"
+        event = WebhookEvent(event_id, fact.type, int(now), view.control.manifest.name, member_id, fact.data)
+        return self._keep_events((*self.pending, event)[-MAX_PENDING_COUNT:], len(self.pending) + 1)
+
+    def record_attempt(self, event_id: str, error: str | None, now: float) -> Self:
+        if error is None:
+            return replace(
+                self,
+                pending=tuple(event for event in self.pending if event.id != event_id),
+                delivered_count=self.delivered_count + 1,
+                next_attempt_time=0.0,
+                failure_count=0,
+                last_error=None,
+            )
+        events = tuple(event for event in self.pending if now - event.timestamp < MAX_EVENT_AGE_SECONDS)
+        return replace(
+            self._keep_events(events, len(self.pending)),
+            next_attempt_time=now + min(2**self.failure_count, MAX_RETRY_DELAY_SECONDS),
+            failure_count=self.failure_count + 1 if events else 0,
+            last_error=error,
+        )
+
+    def _keep_events(self, events: tuple[WebhookEvent, ...], previous_count: int) -> Self:
+        return replace(self, pending=events, dropped_count=self.dropped_count + previous_count - len(events))
+
+
+def set_webhook(
+    outbox: Outbox | None, webhook: WebhookRequest, view: LedgerView, member: Member, now: float
+) -> Outbox:
+    """A new webhook is not told of earlier edits and months. A replacement receives the pending events."""
+    outbox = outbox or Outbox(webhook, frozenset(_list_past_facts(view, member)))
+    outbox = replace(outbox, webhook=webhook, next_attempt_time=0.0, failure_count=0, last_error=None)
+    return outbox.add_event(view, member.member_id, Fact("webhook.set", {}), now)
+
+
+def add_new_events(
+    outbox: Outbox, view: LedgerView, member: Member, stoppages: Mapping[int, Stoppage], now: float
+) -> Outbox:
+    """Return outbox itself if nothing has changed. stoppages is by node index."""
+    facts = _list_past_facts(view, member)
+    for node in member.nodes.values():
+        if not (member.is_enrolled and node.certificate_serials):
+            continue
+        serial = node.certificate_serials[-1]
+        expiry_time = get_serial_expiry(serial)
+        if expiry_time and (expiry_time - EXPIRY_WARNING_INTERVAL).timestamp() <= now:
+            data: dict[str, str | int] = {"node_id": node.node_id, "expiry_time": expiry_time.isoformat()}
+            facts[f"certificate/{serial}"] = Fact("certificate.expiring", data)
+        if stoppage := stoppages.get(node.index):
+            # A server that has just started must not take an announced stoppage for a new one.
+            key, seconds = f"node/{node.node_id}", now - stoppage.start_time
+            if key in outbox.announced or seconds >= outbox.webhook.node_timeout_seconds:
+                facts[key] = Fact("node.stopped", {"node_id": node.node_id, "reason": stoppage.reason})
+    if facts.keys() == outbox.announced:
+        return outbox
+    for key, fact in facts.items():
+        if key not in outbox.announced:
+            outbox = outbox.add_event(view, member.member_id, fact, now)
+    return replace(outbox, announced=frozenset(facts))
+
+
+def _list_past_facts(view: LedgerView, member: Member) -> dict[str, Fact]:
+    version, step = member.profile.version, member.profile.effective_step
+    # A restored ledger reuses versions.
+    profile = Fact("profile.changed", {"version": version, "effective_step": step})
+    return {f"profile/{version}/{step}": profile} | {
+        f"month/{month.month}": Fact("month.settled", {"month": month.month})
+        for month in view.months
+        if month.is_settled
+    }
