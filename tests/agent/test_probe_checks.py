@@ -13,11 +13,18 @@ from guildhall.agent.probe_checks import ProbeChecker, ReceivedProbe, describe_m
 from guildhall.codecs.probe_gradients import decode_gradient
 from guildhall.config import SyntheticSource
 from guildhall.data.batch import decode_batch
+from guildhall.data.own_labels import create_synthetic_probe
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.errors import ProfileRefusedError
 from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.linear_heads import OwnLabelProbe
 from guildhall.learning.quantization import quantize_vector
-from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe, merge_probe_results
+from guildhall.learning.skill_baseline import (
+    SkillBaseline,
+    evaluate_head,
+    evaluate_probe,
+    merge_probe_results,
+)
 from guildhall.models.factory import build_model
 from guildhall.scoring.probe_encoding import encode_probe
 from guildhall.wire.agent_messages import InputsMissing, ShareReply, VetoReply
@@ -83,6 +90,24 @@ def test_wrong_probe_result_is_refused_and_a_right_one_is_not(model, dataset, pr
         with pytest.raises(ProfileRefusedError, match="evaluation of skill='skill'"):
             send_probe(runner, model, alter_probe(probe), MaxTotalSkillGain("skill", 10))
     assert send_probe(runner, model, probe).sealed_seed
+
+
+def test_head_that_the_node_does_not_fit_is_refused(model, dataset, tmp_path):
+    samples, weights = create_synthetic_probe(model.spec, 0, 7, 64)[0], model.initial_weights
+    evaluator = OwnLabelProbe(model, samples)
+    head = evaluator.fit_head(weights)
+    # Every update has a gain of 0 under a head of zeros, and the losses and the gradient agree with it.
+    correct, wrong = (
+        encode_probe(samples, evaluate_head(evaluator, weights, each), step=0, is_precise=False)
+        for each in (head, 0 * head)
+    )
+    runner = create_runner(model, dataset, tmp_path)
+    with pytest.raises(ProfileRefusedError, match="another head"):
+        send_probe(runner, model, wrong, MaxSkillGain("skill"))
+    with pytest.raises(ProfileRefusedError, match="other sample losses"):
+        send_probe(runner, model, lower_losses(correct))
+    assert send_probe(runner, model, replace(correct, head=b"")).measurement is None
+    assert send_probe(runner, model, correct).sealed_seed
 
 
 def test_sampled_mismatch_makes_the_node_check_every_visit_after_a_restart_too(

@@ -7,6 +7,7 @@ import pytest
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
 from guildhall.data.batch import decode_batch
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
+from guildhall.member.skills import read_probe, verify_probe
 from guildhall.schemas.problems import AuthenticationError
 from guildhall.transport.certificates import create_key_and_request
 from tests.support.api import (
@@ -94,6 +95,21 @@ def test_skill_is_immutable_and_private(clients):
         other.download_probe("private")
     with pytest.raises(InvalidInputError, match="not registered"):
         other.edit_profile("member-003", 0, [MaxSkillGain("private")])
+
+
+def test_skill_with_its_own_labels_needs_no_task(clients, tmp_path):
+    owner, path = clients["member-001"], tmp_path / "risk.csv"
+    path.write_text("text,label\n" + "".join(f"case {index},{'ab'[index % 2]}\n" for index in range(256)))
+    examples, _ = read_probe(path, owner.get_cooperative().manifest.model, has_own_labels=True)
+    with pytest.raises(InvalidInputError, match=r"examples\[0\]: task is missing"):
+        owner.register_skill("risk", examples)
+    with pytest.raises(InvalidInputError, match="label_count=1"):
+        owner.register_skill("risk", examples[::2], allow_small_probe=True, has_own_labels=True)
+    skill = owner.register_skill("risk", examples, has_own_labels=True)
+    assert (skill.labels, skill.sample_count) == (("a", "b"), 256)
+    assert owner.register_skill("risk", examples, has_own_labels=True) == skill in owner.list_skills()
+    assert verify_probe(owner, "risk", path) == skill.probe
+    assert clients["operator"].register_skill("shared-risk", examples, has_own_labels=True).owner_id is None
 
 
 def test_validation_set_and_probes_stay_disjoint(clients):

@@ -21,7 +21,8 @@ def create_spec():
     policy = TrainingPolicy(target_batch_size=11 * QUOTA, min_quota=QUOTA, max_quota=QUOTA)
     spec = create_training_spec(11, policy=policy, worker_count=2)
     protected_members = (replace(member, disclosure="protected") for member in spec.members[1:])
-    return replace(spec, members=(spec.members[0], *protected_members))
+    skills = *spec.skills, replace(spec.skills[1], name="own-labels", has_own_labels=True)
+    return replace(spec, members=(spec.members[0], *protected_members), skills=skills)
 
 
 def edit_profile(cluster, member_id, *rules):
@@ -46,6 +47,10 @@ def test_protected_members_train_exactly_and_are_skipped_only_without_a_custodia
         recovered_entry = wait_for_reason(cluster, FAULTY_MEMBER_ID, None)
         start_step = edit_profile(cluster, VETOING_ID, MaxSkillGain(spec.skills[0].name))
         own_entries = [recovered_entry, wait_for_reason(cluster, VETOING_ID, "max_skill_gain", start_step)]
+        start_step = edit_profile(cluster, VETOING_ID, MaxSkillGain("own-labels"))
+        own_entries += [
+            wait_for_reason(cluster, VETOING_ID, reason, start_step) for reason in ("max_skill_gain", None)
+        ]
 
         # A node that was stopped during an edit applies it all the same.
         cluster.stop([f"{VETOING_ID}-node-0"])
@@ -81,7 +86,7 @@ def test_protected_members_train_exactly_and_are_skipped_only_without_a_custodia
     # An unprotected score is sampled, which gives this difference a standard deviation of 4e-5.
     assert protected == pytest.approx(unprotected, abs=2.5e-4)
     # Its curvature is far higher than that of the first steps, so it would dominate those sums.
-    run.verify_steps({small_step})
+    run.verify_steps({small_step, own_entries[2].step, own_entries[3].step})
     assert [each.member_id for each in run.steps[outage_step].entries if not each.reason] == [UNPROTECTED_ID]
     assert [each.reason for each in run.steps[small_step].entries] == [None] * 2 + ["max_update_norm"] * 3 + [
         None

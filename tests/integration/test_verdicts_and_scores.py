@@ -12,7 +12,7 @@ PROFILES = [
     (),
     (MaxSkillGain("insurance-risk"),),
     (MaxUpdateNorm(10), MaxSkillGain("insurance-risk", 1e-3), MaxSkillGain("clinical-triage")),
-    (MaxSkillLoss("own-probe"),),
+    (MaxSkillLoss("own-probe"), MaxSkillGain("own-labels", 1e-4)),
     (MaxUpdateNorm(1e-6),),
     (DenyAll(),),
 ]
@@ -37,7 +37,8 @@ def test_results_match_serial_float64_evaluation_in_any_arrival_order(tmp_path, 
     own_skill = SkillSpec(
         name="own-probe", probe=SyntheticProbe(task_index=0, seed=1), owner_id=MEMBER_IDS[3]
     )
-    spec = replace(spec, members=tuple(members), skills=(*spec.skills, own_skill))
+    skills = *spec.skills, own_skill, replace(own_skill, name="own-labels", has_own_labels=True)
+    spec = replace(spec, members=tuple(members), skills=skills)
     with run_cluster(tmp_path, spec, "tests.support.interceptors:run_jittering_agent") as cluster:
         for member in members[:-1]:
             wait_for_entry(cluster, member.member_id)

@@ -7,6 +7,7 @@ import numpy as np
 from guildhall.formats.entries import Codec
 from guildhall.learning.planner import derive_visit_seed
 from guildhall.testing.checks.reference_model import ReferenceModel
+from guildhall.testing.checks.reference_own_labels import HeadBaseline
 from guildhall.testing.checks.reference_rounding import Alternatives, round_gradient, round_weights
 from guildhall.testing.checks.reference_training import (
     OptimizerStep,
@@ -87,7 +88,13 @@ def find_rejecting_rule(reference, weights, update, rules, probes):
 
 def measure_rule_excess(reference, weights, update, probes, alternatives, rule, is_applied=None):
     """Return the excess over the rule's limit. If it contradicts is_applied, alternatives may reduce it."""
-    get_probe = functools.cache(lambda skill: CentralizedBaseline(reference, weights, probes[skill]))
+
+    @functools.cache
+    def get_probe(skill):
+        if probes[skill].has_own_labels:
+            return HeadBaseline(reference._spec, weights, probes[skill])
+        return CentralizedBaseline(reference, weights, probes[skill])
+
     # ExcludeTask and MaxTotalSkillGain raise an exception, because their inputs are unknown here.
     excess, _ = measure_excess(rule, update, get_probe, task_names=None, skill_totals=None)
     return (

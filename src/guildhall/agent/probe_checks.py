@@ -18,8 +18,9 @@ import numpy as np
 from guildhall.data.synthetic import create_validation_set
 from guildhall.errors import ProfileRefusedError
 from guildhall.formats.weights import Vector
-from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.skill_baseline import MIN_NORM, ROUNDING_ERROR, ProbeResult
+from guildhall.learning.evaluation import Float64Array, LossEvaluator
+from guildhall.learning.linear_heads import OwnLabelProbe
+from guildhall.learning.skill_baseline import MIN_NORM, ROUNDING_ERROR, ProbeEvaluator, ProbeResult
 from guildhall.learning.vectors import compute_dot_product, compute_norm
 from guildhall.models.flat import FlatModel
 from guildhall.system.durable_files import create_directory, write_file_atomically
@@ -39,7 +40,7 @@ class ReceivedProbe:
 
     step: int
     skill: str
-    evaluator: LossEvaluator
+    evaluator: ProbeEvaluator
     weights: Vector
     result: ProbeResult
     update: Vector
@@ -55,14 +56,20 @@ def prepare_probe_checks(model: FlatModel) -> None:
 
 def describe_mismatch(probe: ReceivedProbe) -> str | None:
     """Return how probe.result differs from this node's evaluation, or None. A NaN is a difference."""
-    # probe.evaluator would keep the buffers of this rare pass.
-    evaluator = LossEvaluator(probe.evaluator.model, probe.evaluator.batch)
-    losses, gradient = evaluator.passes.compute_gradient(probe.weights.astype(np.float64))
-    result = probe.result
+    evaluator, result = probe.evaluator, probe.result
     subject = f"step={probe.step}: the service's evaluation of skill={probe.skill!r}"
-    if result.sample_losses.shape != losses.shape or not np.allclose(
-        result.sample_losses, losses, rtol=FLOAT64_TOLERANCE, atol=FLOAT64_TOLERANCE
-    ):
+    if isinstance(evaluator, OwnLabelProbe):
+        head = evaluator.fit_head(probe.weights)
+        # Small features give large weights, and the rounding error of each follows the largest.
+        unit = np.abs(head).max()
+        if not _are_close(result.head / unit, head.ravel() / unit):
+            return f"{subject} has another head than the one that this node fits"
+        losses, gradient = evaluator.bind_head(head).compute_sample_losses_and_gradient(probe.weights)
+    else:
+        # evaluator would keep the buffers of this rare pass.
+        passes = LossEvaluator(evaluator.model, evaluator.batch).passes
+        losses, gradient = passes.compute_gradient(probe.weights.astype(np.float64))
+    if not _are_close(result.sample_losses, losses):
         return f"{subject} has other sample losses than this node's, whose mean is {losses.mean():.9g}"
     # gradient_error claims a bound on the product with a unit vector. A rule recomputes the gradient wherever
     # that could change its verdict, so it may be large. The verdict relied on it for the update, and errors
@@ -74,6 +81,12 @@ def describe_mismatch(probe: ReceivedProbe) -> str | None:
     if not error <= result.gradient_error + ROUNDING_ERROR * norm + FLOAT64_TOLERANCE:
         return f"{subject} has a gradient that is {error:.3g} from this node's, whose norm is {norm:.3g}"
     return None
+
+
+def _are_close(values: Float64Array, expected: Float64Array) -> bool:
+    return values.shape == expected.shape and np.allclose(
+        values, expected, rtol=FLOAT64_TOLERANCE, atol=FLOAT64_TOLERANCE
+    )
 
 
 class ProbeChecker:
@@ -89,7 +102,7 @@ class ProbeChecker:
         self._has_mismatch = mismatch_path.exists()
         self._get_cpu_seconds = get_cpu_seconds
         self._draw_uniform = draw_uniform
-        self._check_seconds: WeakKeyDictionary[LossEvaluator, float] = WeakKeyDictionary()
+        self._check_seconds: WeakKeyDictionary[ProbeEvaluator, float] = WeakKeyDictionary()
         # The CPU time at the last draw, plus that of the checks since.
         self._draw_time = get_cpu_seconds()
         self._drawn_probes: list[ReceivedProbe] = []

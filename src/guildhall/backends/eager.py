@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from guildhall.backends.interface import (
     Backend,
+    Backpropagation,
     BackwardPass,
     BoundBatch,
     CutTensor,
@@ -97,6 +98,18 @@ class EagerBackend:
     def run_encoder_visit(self, weights: Vector, batch: Batch, dropout_seed: int) -> tuple[CutTensor, Vector]:
         activations, gradient = self.run_visit(weights, batch, dropout_seed, None)
         return activations, gradient[: self._model.encoder_parameter_count]
+
+    def evaluate_encoder(
+        self, weights: FloatArray, batch: Batch, saves: bool
+    ) -> tuple[FloatArray, Backpropagation]:
+        prefix = torch.tensor(weights[: self._model.encoder_parameter_count], requires_grad=saves)
+        activations = self._model.run_encoder(prefix, batch)
+
+        def backpropagate(cut_gradient: FloatArray, gradient: FloatArray) -> None:
+            (prefix_gradient,) = backpropagate_gradient(activations, torch.tensor(cut_gradient), [prefix])
+            gradient[: len(prefix)] += prefix_gradient.numpy()
+
+        return activations.detach().numpy(), backpropagate
 
     def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch:
         return EagerBatch(self._model, batch, sample_weights)

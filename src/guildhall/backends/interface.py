@@ -20,6 +20,8 @@ Losses = NDArray[np.float64]
 CutTensor = NDArray[np.float32]
 # Maps the cut gradient to the encoder gradient, summed over samples. Call it at most once.
 BackwardPass = Callable[[CutTensor], Vector]
+# Receives the gradient at the activations, and adds the encoder's gradient to a flat vector.
+Backpropagation = Callable[[FloatArray, FloatArray], None]
 # Overwrites a parameter vector with a gradient.
 GradientWriter = Callable[[Vector], None]
 
@@ -114,5 +116,13 @@ class Backend(Protocol):
 
     def run_encoder_visit(self, weights: Vector, batch: Batch, dropout_seed: int) -> tuple[CutTensor, Vector]:
         """Like run_visit, but return only the encoder prefix of the gradient, which takes less time."""
+
+    def evaluate_encoder(
+        self, weights: FloatArray, batch: Batch, saves: bool
+    ) -> tuple[FloatArray, Backpropagation]:
+        """Return the activations in evaluation mode, for float64 weights.
+
+        The backward pass requires saves, and runs once.
+        """
 
     def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch: ...

@@ -20,11 +20,18 @@ from guildhall.backends.compilation.native import Target
 from guildhall.backends.compilation.verification import check_result, create_check_batch, perturb_weights
 from guildhall.backends.compiled import CompiledBackend
 from guildhall.backends.frozen_products import FrozenProductMode, FrozenProducts, create_frozen_products
-from guildhall.backends.interface import BackwardPass, CutTensor, FloatArray, Losses, SampleEvaluation
+from guildhall.backends.interface import (
+    Backpropagation,
+    BackwardPass,
+    CutTensor,
+    FloatArray,
+    Losses,
+    SampleEvaluation,
+)
 from guildhall.backends.passes import backpropagate_gradient
 from guildhall.backends.post_norm.backend import CHECK_ROWS, PERIODIC_CHECK_SAMPLE_COUNT
 from guildhall.backends.post_norm.cache import FrozenStateCache
-from guildhall.backends.post_norm.encoder import Backpropagation, Encoder
+from guildhall.backends.post_norm.encoder import Encoder
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.hashing import derive_seed
 from guildhall.data.kinds import group_rows
@@ -108,6 +115,17 @@ class TaskHeadBackend(CompiledBackend):
             means = _pool_states(result.states.detach(), chunk.readout.sequences)
             activations[chunk.rows] = means[: len(chunk.rows)].numpy()
         return activations, gradient
+
+    def evaluate_encoder(
+        self, weights: FloatArray, batch: Batch, saves: bool
+    ) -> tuple[FloatArray, Backpropagation]:
+        states, backpropagate = self._run_states(weights, batch, None, saves)
+
+        def backpropagate_means(cut_gradient: FloatArray, gradient: FloatArray) -> None:
+            shares = cut_gradient / batch.lengths[:, None].astype(weights.dtype)
+            backpropagate(shares.repeat(batch.lengths, 0), gradient)
+
+        return _pool_states(torch.from_numpy(states), batch).numpy(), backpropagate_means
 
     def run_chunk(
         self, weights: FloatArray, chunk: _Chunk, dropout_seed: int | None, saves: bool

@@ -1,5 +1,6 @@
 """guildhall skill: register and list the probes that rules name."""
 
+import re
 from pathlib import Path
 from typing import Annotated
 
@@ -10,6 +11,7 @@ from rich.table import Column, Table
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import DialectOption, JsonOption, print_json
 from guildhall.client import Client
+from guildhall.errors import InvalidInputError
 from guildhall.member.skills import read_probe, verify_probe
 from guildhall.schemas import RECOMMENDED_PROBE_SAMPLES
 
@@ -26,10 +28,24 @@ def register_skill(
         bool,
         typer.Option("--allow-small-probe", help=f"Accept fewer than {RECOMMENDED_PROBE_SAMPLES} examples."),
     ] = False,
+    has_own_labels: Annotated[
+        bool,
+        typer.Option(
+            "--own-labels", help="The model has no task for the skill. Each row has a text and any label."
+        ),
+    ] = False,
     dialect: DialectOption = "auto",
 ) -> None:
     """Register a skill. The text of the examples is sent to the service."""
-    examples, duplicate_count = read_probe(examples_file, client.get_cooperative().manifest.model, dialect)
+    spec = client.get_cooperative().manifest.model
+    try:
+        examples, duplicate_count = read_probe(examples_file, spec, dialect, has_own_labels=has_own_labels)
+    except InvalidInputError as error:
+        if has_own_labels or not re.search(r"(task|label of task=.*) is (unknown|missing)", str(error)):
+            raise
+        raise InvalidInputError(
+            f"{error}. If the model has no task for the skill, add --own-labels"
+        ) from None
     if duplicate_count:
         print(f"Omitted {duplicate_count:,} duplicate examples.")
     if len(examples) < RECOMMENDED_PROBE_SAMPLES and not allow_small_probe:
@@ -38,8 +54,10 @@ def register_skill(
             "updates that raise the skill can pass. Register it anyway (--allow-small-probe)?",
             abort=True,
         )
-    skill = client.register_skill(name, examples, allow_small_probe)
+    skill = client.register_skill(name, examples, allow_small_probe, has_own_labels=has_own_labels)
     print(f"Registered {skill.name} with {skill.sample_count:,} samples and SHA-256 {skill.probe}.")
+    if skill.labels:
+        print(f"Its labels are: {', '.join(skill.labels)}.")
 
 
 @app.command("verify")
@@ -70,7 +88,8 @@ def list_skills(client: Client, as_json: JsonOption = False) -> None:
         "",
     )
     for skill in skills:
-        note = "small probe" if skill.sample_count < RECOMMENDED_PROBE_SAMPLES else ""
+        notes = {"own labels": skill.labels, "small probe": skill.sample_count < RECOMMENDED_PROBE_SAMPLES}
+        note = ", ".join(text for text, applies in notes.items() if applies)
         if skill.is_outdated:
             note = "for an earlier model; register it again"
         table.add_row(skill.name, skill.owner_id or "(operator)", f"{skill.sample_count:,}", note)

@@ -257,9 +257,15 @@ class Client:
         return self._call("GET", "/skills", list[schemas.Skill])
 
     def register_skill(
-        self, name: str, examples: Sequence[Example], allow_small_probe: bool = False
+        self,
+        name: str,
+        examples: Sequence[Example],
+        allow_small_probe: bool = False,
+        *,
+        has_own_labels: bool = False,
     ) -> schemas.Skill:
-        body = schemas.SkillRequest(list(examples), allow_small_probe)
+        """With has_own_labels, the model needs no task for the skill, and examples may have any labels."""
+        body = schemas.SkillRequest(list(examples), allow_small_probe, has_own_labels)
         return self._call("PUT", _get_skill_path(name), schemas.Skill, body)
 
     def download_probe(self, name: str, model_version: int | None = None) -> bytes:

@@ -1,9 +1,12 @@
 """Builds model version 0 and the first events of the control log. This module imports PyTorch."""
 
+import itertools
 import tempfile
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
+
+from msgspec import UNSET, UnsetType
 
 from guildhall.accounting.control import events
 from guildhall.accounting.control.months import get_calendar_month
@@ -16,6 +19,7 @@ from guildhall.accounting.records import (
 from guildhall.cluster.seeding import Genesis
 from guildhall.cluster.spec import CooperativeSpec, SyntheticProbe
 from guildhall.config import FileSource, SyntheticSource
+from guildhall.data import own_labels
 from guildhall.data.batch import Batch, count_shared_samples, encode_batch
 from guildhall.data.examples import Example, encode_documents, encode_examples, read_examples
 from guildhall.data.held_out import MAX_HELD_OUT_SAMPLES, split_held_out_set
@@ -39,7 +43,7 @@ def create_genesis(
     manifest = create_manifest(spec, model)
     validation, held_out_set = load_validation_samples(spec)
     held_out_sets = [held_out_set] if held_out_set else []
-    probes = load_probes(spec, validation)
+    skills = load_skills(spec, manifest, validation)
     changes: list[events.Change] = [
         events.CooperativeCreated(manifest, spec.policy, hash_batch(validation)),
         *(events.HeldOutSetReplaced(hash_batch(batch)) for batch in held_out_sets),
@@ -54,10 +58,7 @@ def create_genesis(
             for member in spec.members
             if (size := member.get_verified_size())
         ),
-        *(
-            events.SkillRegistered(skill.name, hash_batch(probe), len(probe), skill.owner_id)
-            for skill, probe in zip(spec.skills, probes, strict=True)
-        ),
+        *(change for change, _ in skills),
         *(events.ProfileEdited(member.member_id, 1, member.rules) for member in spec.members if member.rules),
         *tokens,
     ]
@@ -66,7 +67,7 @@ def create_genesis(
     )
     second_moment = create_second_moment(gradient, model.moment_part_starts)
     payload = create_genesis_payload(changes, model.initial_weights, second_moment, loss, time.time())
-    assets = [encode_batch(batch) for batch in (validation, *held_out_sets, *probes)]
+    assets = [encode_batch(batch) for batch in (validation, *held_out_sets, *(probe for _, probe in skills))]
     return Genesis(payload=payload, assets=assets)
 
 
@@ -117,11 +118,22 @@ def load_validation_samples(spec: CooperativeSpec) -> tuple[Batch, Batch | None]
     return samples[held_out_count:], samples[:held_out_count]
 
 
-def load_probes(spec: CooperativeSpec, validation: Batch) -> list[Batch]:
-    probes = [_load_samples(spec.model, skill.probe) for skill in spec.skills]
-    for skill, probe in zip(spec.skills, probes, strict=True):
+def load_skills(
+    spec: CooperativeSpec, manifest: Manifest, validation: Batch
+) -> list[tuple[events.SkillRegistered, Batch]]:
+    """Return the registration and the probe of each skill of spec."""
+    skills = []
+    for skill in spec.skills:
+        labels: tuple[str, ...] | UnsetType = UNSET
+        if skill.has_own_labels:
+            own_labels.require_trained_encoder(manifest)
+            probe, labels = _load_own_labels(spec.model, skill.probe)
+        else:
+            probe = _load_samples(spec.model, skill.probe)
         require_disjoint_probe(skill.name, probe, validation)
-    return probes
+        change = events.SkillRegistered(skill.name, hash_batch(probe), len(probe), skill.owner_id, labels)
+        skills.append((change, probe))
+    return skills
 
 
 def require_disjoint_probe(skill: str, probe: Batch, validation: Batch) -> None:
@@ -137,6 +149,15 @@ def _load_samples(model: ModelSpec, source: SyntheticProbe | FileSource) -> Batc
             return create_probe(model, source.seed, source.task_index, source.sample_count, source.min_length)
         case FileSource():
             return encode_examples(model, _read_source(model, source))
+
+
+def _load_own_labels(model: ModelSpec, source: SyntheticProbe | FileSource) -> tuple[Batch, tuple[str, ...]]:
+    if isinstance(source, SyntheticProbe):
+        return own_labels.create_synthetic_probe(
+            model, source.seed, source.task_index, source.sample_count, source.min_length
+        )
+    streams = (own_labels.stream_own_examples(path, model, source.dialect) for path in source.paths)
+    return own_labels.encode_own_labels(model, own_labels.omit_duplicates(itertools.chain(*streams)))
 
 
 def _read_source(model: ModelSpec, source: FileSource) -> list[Example]:

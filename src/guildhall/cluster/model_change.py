@@ -18,6 +18,7 @@ from guildhall.cluster import genesis
 from guildhall.cluster.generation import complete_existing_model
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.data.batch import Batch, decode_batch, encode_batch
+from guildhall.data.own_labels import has_trained_encoder
 from guildhall.data.tokenizer import load_tokenizer, pin_revision
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
 from guildhall.formats.weights import Vector, decode_weights
@@ -138,7 +139,7 @@ class ModelChange:
         for name, probe in probes.items():
             if control.skills[name].owner_id is None:
                 genesis.require_disjoint_probe(name, probe, pool)
-        new_probes = self._load_new_probes(set(probes), pool)
+        new_skills = self._load_new_skills(set(probes), pool)
         changes: list[Change] = [
             ModelChanged(
                 manifest=self._manifest,
@@ -147,10 +148,7 @@ class ModelChange:
                 probes={name: genesis.hash_batch(probe) for name, probe in probes.items()},
                 keeps_weights=is_extension and carried_count == previous.parameter_count,
             ),
-            *(
-                SkillRegistered(name, genesis.hash_batch(each), len(each))
-                for name, each in new_probes.items()
-            ),
+            *(change for change, _ in new_skills),
         ]
         events = (
             Event(sequence, change, head.model_version)
@@ -161,7 +159,7 @@ class ModelChange:
             control=apply_events(control, events),
             weights=weights,
             carried_parameter_count=carried_count,
-            probes=[*probes.values(), *new_probes.values()],
+            probes=[*probes.values(), *(probe for _, probe in new_skills)],
         )
 
     def _carry_probes(self, encoded_probes: dict[str, bytes]) -> dict[str, Batch]:
@@ -170,15 +168,15 @@ class ModelChange:
             for name, data in encoded_probes.items()
             if self._has_same_tokens
             and (probe := carry_samples(decode_batch(data), self._previous.model, self._spec.model))
+            and (has_trained_encoder(self._manifest) or not probe.has_own_labels)
         }
 
-    def _load_new_probes(self, carried_names: set[str], pool: Batch) -> dict[str, Batch]:
+    def _load_new_skills(self, carried_names: set[str], pool: Batch) -> list[tuple[SkillRegistered, Batch]]:
         """Only a member may replace its own probe."""
         skills = tuple(
             skill for skill in self._spec.skills if skill.owner_id is None and skill.name not in carried_names
         )
-        probes = genesis.load_probes(replace(self._spec, skills=skills), pool)
-        return {skill.name: probe for skill, probe in zip(skills, probes, strict=True)}
+        return genesis.load_skills(replace(self._spec, skills=skills), self._manifest, pool)
 
 
 def _complete_model(model: ModelSpec, previous: ModelSpec) -> ModelSpec:

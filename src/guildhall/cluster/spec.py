@@ -54,6 +54,8 @@ class SkillSpec(Settings, frozen=True, kw_only=True):
     probe: SyntheticProbe | FileSource
     # None for an operator's skill, which every member may name in max_skill_gain.
     owner_id: Identifier | None = None
+    # For a skill that the model has no task for. A synthetic probe then has the labels of its task_index.
+    has_own_labels: bool = False
 
 
 class MemberSpec(Settings, frozen=True, kw_only=True):

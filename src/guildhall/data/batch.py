@@ -14,6 +14,8 @@ IntArray = NDArray[np.int32]
 
 # Fills the elements of Batch.targets that a sample does not use.
 NO_TARGET = -1
+# In a probe with its own labels, these take the place of task indexes; see data.own_labels.
+FITTED_ROW, MEASURED_ROW = -1, -2
 _NO_TARGETS = np.zeros((0, 0), np.int32)
 
 
@@ -34,6 +36,10 @@ class Batch:
     def __getitem__(self, rows: slice | Indexes) -> "Batch":
         targets = self.targets[rows] if self.targets.size else self.targets
         return Batch(self.tokens[rows], self.lengths[rows], self.tasks[rows], self.labels[rows], targets)
+
+    @property
+    def has_own_labels(self) -> bool:
+        return bool(len(self) and self.tasks[0] < 0)
 
     def create_mask(self) -> NDArray[np.bool_]:
         """Return an array with the shape of tokens that is False at padding."""
@@ -83,11 +89,15 @@ def count_shared_samples(first: Batch, second: Batch) -> int:
 
 
 def find_shared_samples(first: Batch, second: Batch) -> NDArray[np.bool_]:
-    """Return which samples of first have the tokens and task of a sample of second, with any label."""
-    second_keys = set(_list_sample_keys(second))
-    return np.array([key in second_keys for key in _list_sample_keys(first)], np.bool_)
+    """Return which samples of first have the tokens and task of a sample of second, with any label.
+
+    A probe with its own labels has no tasks, so only its tokens are compared.
+    """
+    has_tasks = not (first.has_own_labels or second.has_own_labels)
+    second_keys = set(_list_sample_keys(second, has_tasks))
+    return np.array([key in second_keys for key in _list_sample_keys(first, has_tasks)], np.bool_)
 
 
-def _list_sample_keys(batch: Batch) -> list[tuple[int, bytes]]:
-    rows = zip(batch.tokens, batch.lengths, batch.tasks, strict=True)
+def _list_sample_keys(batch: Batch, has_tasks: bool) -> list[tuple[int, bytes]]:
+    rows = zip(batch.tokens, batch.lengths, batch.tasks * has_tasks, strict=True)
     return [(int(task), tokens[:length].tobytes()) for tokens, length, task in rows]

@@ -1,4 +1,4 @@
-"""The version of every stored format; see docs/restore.md.
+"""The version of every stored format; see docs/upgrade.md.
 
 Release 0.1.0 wrote version 1 of each. Release 0.2.0 wrote version 2, or 1 of a new or unchanged format.
 Release 0.3.0 wrote at most version 3, and version 1 of the etcd bootstrap. Release 0.4.0 wrote at most

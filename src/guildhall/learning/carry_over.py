@@ -60,6 +60,8 @@ def carry_samples(batch: Batch, spec: ModelSpec, next_spec: ModelSpec) -> Batch 
     if max_length > next_spec.sequence_length:
         return None
     tokens = np.pad(batch.tokens[:, :max_length], ((0, 0), (0, next_spec.sequence_length - max_length)))
+    if batch.has_own_labels:
+        return Batch(tokens, batch.lengths, batch.tasks, batch.labels)
     tasks, labels = np.empty((2, len(batch)), np.int32)
     targets = np.full((len(batch), get_target_width(next_spec)), NO_TARGET, np.int32)
     next_kinds = {_get_task_key(kind): (index, kind) for index, kind in enumerate(list_kinds(next_spec))}

@@ -21,11 +21,15 @@ from guildhall.errors import InvalidInputError
 from guildhall.formats.entries import Codec
 from guildhall.formats.versions import RECORD_FORMAT
 from guildhall.formats.weights import Vector
-from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.exclusion import count_tasks, list_excluded_tasks, omit_tasks
 from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.planner import derive_permutation_seed, derive_visit_seed, get_sample_indexes
-from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe
+from guildhall.learning.skill_baseline import (
+    ProbeEvaluator,
+    SkillBaseline,
+    create_probe_evaluator,
+    evaluate_probe,
+)
 from guildhall.learning.update import UpdateBuilder, compute_scale
 from guildhall.learning.verdict import Verdict
 from guildhall.member.node_data import find_recorded_dataset
@@ -208,9 +212,9 @@ class UpdateRecomputer:
     def _open_dataset(self, node_id: str, sample_count: int, digest: str) -> Dataset | None:
         return find_recorded_dataset(self._configs[node_id], sample_count, digest)
 
-    def _create_evaluator(self, skill: str) -> LossEvaluator:
+    def _create_evaluator(self, skill: str) -> ProbeEvaluator:
         probe = self._client.download_probe(skill, self._first_version)
-        return LossEvaluator(self._model, decode_batch(probe))
+        return create_probe_evaluator(self._model, decode_batch(probe))
 
 
 def _validate_configs(configs: Sequence[AgentConfig], member: schemas.MemberInfo, model_digest: str) -> None:

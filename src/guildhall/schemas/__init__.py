@@ -116,6 +116,8 @@ class RenewalRequest(RequestBody, frozen=True):
 class SkillRequest(RequestBody, frozen=True):
     examples: Annotated[list[Example], Meta(min_length=1, max_length=MAX_PROBE_SAMPLES)]
     allow_small_probe: bool = False
+    # For a skill that the model has no task for. Each example then has a text and any label.
+    has_own_labels: bool = False
 
 
 class ValidationSetRequest(RequestBody, frozen=True):
@@ -272,7 +274,7 @@ class Entry(Struct, frozen=True, kw_only=True, gc=False):
 
     status is applied, vetoed or skipped. An applied entry has a fingerprint, a score in units of 1e-9 loss
     and a null reason. A vetoed entry has the rejecting rule's type as reason, its rule_index in the profile
-    and its measurement. A skipped entry has one of the reasons that docs/slow-members.md lists.
+    and its measurement. A skipped entry has one of the reasons that docs/pay.md lists.
     path is empty when no visit completed.
     """
 
@@ -468,6 +470,8 @@ class Skill(Struct, frozen=True, kw_only=True):
     owner_id: str | None
     # The probe is for an earlier model, and its owner may register the name again.
     is_outdated: bool = False
+    # The probe's own labels. Empty if its examples belong to the model's tasks.
+    labels: tuple[str, ...] = ()
 
 
 class ValidationSet(Struct, frozen=True):

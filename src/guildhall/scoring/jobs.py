@@ -23,8 +23,9 @@ from guildhall.learning.label_products import (
     choose_control_rows,
     run_control_visits,
 )
+from guildhall.learning.linear_heads import Features, Head, OwnLabelProbe, compute_features
 from guildhall.learning.sampling import Floats
-from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
+from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_head, evaluate_probe
 from guildhall.learning.step_scoring import (
     ScoringBaseline,
     UpdateScore,
@@ -68,6 +69,24 @@ def evaluate_probe_rows(
     model: FlatModel, parent: Shared[ModelState], samples: Shared[Batch], rows: range
 ) -> ProbeResult:
     return evaluate_probe(_get_evaluator(model, samples, rows), parent.value.weights)
+
+
+def compute_probe_features(
+    model: FlatModel, parent: Shared[ModelState], samples: Shared[Batch], rows: range
+) -> Features:
+    fitted_samples = _get_own_label_probe(model, samples).fitted_samples
+    return compute_features(model, parent.value.weights, fitted_samples[rows.start : rows.stop])
+
+
+def solve_probe_head(model: FlatModel, samples: Shared[Batch], parts: Sequence[Shared[Features]]) -> Head:
+    return _get_own_label_probe(model, samples).solve_head([part.value for part in parts])
+
+
+def evaluate_head_rows(
+    model: FlatModel, parent: Shared[ModelState], samples: Shared[Batch], head: Shared[Head], rows: range
+) -> ProbeResult:
+    probe = _get_own_label_probe(model, samples)
+    return evaluate_head(probe, parent.value.weights, head.value, slice(rows.start, rows.stop))
 
 
 def draw_pool_rows(
@@ -181,6 +200,8 @@ def measure_label_controls(
 
 def create_skill_baseline(model: FlatModel, parent: Shared[ModelState], probe: SharedProbe) -> SkillBaseline:
     result = probe.result.value
+    if probe.samples.value.has_own_labels:
+        return SkillBaseline(_get_own_label_probe(model, probe.samples), parent.value.weights, result)
     evaluator = _get_evaluator(model, probe.samples, range(len(result.sample_losses)))
     return SkillBaseline(evaluator, parent.value.weights, result)
 
@@ -188,6 +209,11 @@ def create_skill_baseline(model: FlatModel, parent: Shared[ModelState], probe: S
 @functools.lru_cache(MAX_CACHED_EVALUATORS)
 def _get_evaluator(model: FlatModel, samples: Shared[Batch], rows: range) -> LossEvaluator:
     return LossEvaluator(model, _copy_samples(samples, slice(rows.start, rows.stop)))
+
+
+@functools.lru_cache(MAX_CACHED_EVALUATORS)
+def _get_own_label_probe(model: FlatModel, samples: Shared[Batch]) -> OwnLabelProbe:
+    return OwnLabelProbe(model, _copy_samples(samples, slice(None)))
 
 
 @functools.lru_cache(MAX_CACHED_SCORERS)

@@ -58,4 +58,5 @@ def encode_probe(samples: Batch, result: ProbeResult, step: int, *, is_precise: 
         gradient_norm=result.gradient_norm,
         gradient_error=result.gradient_error + compute_product_error(level_size, result.gradient_norm),
         logit_error=result.logit_error,
+        head=result.head.tobytes(),
     )

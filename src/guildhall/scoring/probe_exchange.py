@@ -81,6 +81,7 @@ class ProbeExchange:
             result.gradient_norm,
             result.gradient_error + gradient.product_error + ROUNDING_ERROR * result.gradient_norm,
             result.logit_error,
+            result.head.tobytes(),
         )
 
 
@@ -97,4 +98,5 @@ def _decode_result(message: ProbeEvaluation) -> ProbeResult:
         message.gradient_norm,
         message.gradient_error,
         message.logit_error,
+        np.frombuffer(message.head, np.float64),
     )

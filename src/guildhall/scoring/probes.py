@@ -1,10 +1,11 @@
 """The evaluation of probes at a step's parent model. A host's coordinator obtains it for all workers."""
 
 import asyncio
+import functools
 import logging
 
 from guildhall.accounting.control.state import ControlState
-from guildhall.data.batch import Batch
+from guildhall.data.batch import FITTED_ROW, Batch
 from guildhall.dataplane.arena import ExpiredHandleError, Shared
 from guildhall.dataplane.models import ModelState
 from guildhall.errors import GuildhallError, UnavailableError
@@ -69,12 +70,23 @@ class HostProbes:
         self, parent: Shared[ModelState], samples: Shared[Batch], job_count: int
     ) -> Shared[ProbeResult]:
         scoring = self._scoring
-        parts = await asyncio.gather(
-            *(
-                scoring.queue.run_shared_job(Priority.URGENT, jobs.evaluate_probe_rows, parent, samples, rows)
-                for rows in scoring.split_rows(len(samples.value), job_count)
+        run_job = functools.partial(scoring.queue.run_shared_job, Priority.URGENT)
+        fitted_count = int((samples.value.tasks == FITTED_ROW).sum())
+        measured_parts = scoring.split_rows(len(samples.value) - fitted_count, job_count)
+        if samples.value.has_own_labels:
+            fitted_parts = scoring.split_rows(fitted_count, job_count)
+            features = await asyncio.gather(
+                *(run_job(jobs.compute_probe_features, parent, samples, rows) for rows in fitted_parts)
             )
-        )
+            copies = [scoring.arena.copy_value(part) for part in features]
+            head = scoring.arena.copy_value(await run_job(jobs.solve_probe_head, samples, copies))
+            parts = await asyncio.gather(
+                *(run_job(jobs.evaluate_head_rows, parent, samples, head, rows) for rows in measured_parts)
+            )
+        else:
+            parts = await asyncio.gather(
+                *(run_job(jobs.evaluate_probe_rows, parent, samples, rows) for rows in measured_parts)
+            )
         if len(parts) == 1:
             return scoring.arena.copy_value(parts[0])
         return scoring.arena.share_value(merge_probe_results([part.value for part in parts]))

@@ -237,6 +237,8 @@ class EvaluatedProbe(Struct, frozen=True):
     gradient_norm: float
     gradient_error: float
     logit_error: float
+    # Of float64. Empty unless the probe has its own labels.
+    head: bytes = b""
 
 
 class ShareRequest(FirstRequest, frozen=True):

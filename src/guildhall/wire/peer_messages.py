@@ -63,6 +63,8 @@ class ProbeEvaluation(Message, frozen=True):
     gradient_norm: float = 0.0
     gradient_error: float = 0.0
     logit_error: float = 0.0
+    # Of float64.
+    head: bytes = b""
 
 
 class NoisyUpdate(NamedTuple):

@@ -96,6 +96,8 @@ class SkillRegistered(BaseChange, frozen=True):
     sample_count: int
     # None for a skill that the operator registered.
     owner_id: Identifier | None = None
+    # The probe's own labels, if the model has no task for the skill. UNSET keeps the bytes of earlier events.
+    labels: tuple[str, ...] | UnsetType = UNSET
 
 
 class ValidationSetReplaced(BaseChange, frozen=True):

@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Sequence
-from typing import Annotated
+from collections.abc import Callable, Sequence
+from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec import Meta
@@ -12,6 +12,7 @@ from msgspec import Meta
 from guildhall import schemas
 from guildhall.accounting.control.events import HeldOutSetReplaced, SkillRegistered, ValidationSetReplaced
 from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.pay.pool_sensitivity import HalfTotals, PoolSensitivity
 from guildhall.accounting.records import compute_sha256, decode_record
 from guildhall.accounting.steps.validation_draw import get_draw_size
@@ -21,6 +22,7 @@ from guildhall.api.operations import OperationGroup, UrlNumber
 from guildhall.data.batch import Batch, count_labels, count_shared_samples, decode_batch, encode_batch
 from guildhall.data.examples import Example, encode_examples, encode_truncated_examples
 from guildhall.data.held_out import remove_held_out_samples
+from guildhall.data.own_labels import encode_own_labels, require_trained_encoder
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from guildhall.ledger.control.admission import ChangeAdmission, normalize_change
@@ -38,6 +40,7 @@ MAX_EVALUATED_SAMPLES = 65536
 MAX_EVALUATED_LOGITS = 1 << 25
 MAX_SENSITIVITY_STEP_COUNT = 10_000
 
+T = TypeVar("T")
 SampleChange = SkillRegistered | ValidationSetReplaced | HeldOutSetReplaced
 
 
@@ -62,16 +65,24 @@ async def register_skill(context: RequestContext, name: str, body: schemas.Skill
     """Register an immutable skill that the caller owns. An identical retry returns the same response.
 
     An operator's examples must be disjoint from the pool. Fewer than 256 need allow_small_probe.
+    With has_own_labels, the skill needs no task: a linear head on the encoder's output measures it.
     """
     if len(body.examples) < schemas.RECOMMENDED_PROBE_SAMPLES and not body.allow_small_probe:
         raise InvalidInputError(
             f"sample_count={len(body.examples)} is below {schemas.RECOMMENDED_PROBE_SAMPLES}, so the probe "
             "may miss updates that raise the skill; add examples, or confirm with allow_small_probe"
         )
-    probe = await _tokenize_examples(
-        context, body.examples, _limit_sample_count(context, schemas.MAX_PROBE_SAMPLES)
-    )
-    skill = SkillRegistered(name, compute_sha256(encode_batch(probe)), len(probe), context.caller.member_id)
+    labels: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    if body.has_own_labels:
+        require_trained_encoder(context.view.control.manifest)
+        probe, labels = await _tokenize_examples(
+            context, body.examples, schemas.MAX_PROBE_SAMPLES, encode_own_labels
+        )
+    else:
+        max_sample_count = _limit_sample_count(context, schemas.MAX_PROBE_SAMPLES)
+        probe = await _tokenize_examples(context, body.examples, max_sample_count, encode_examples)
+    digest = compute_sha256(encode_batch(probe))
+    skill = SkillRegistered(name, digest, len(probe), context.caller.member_id, labels)
     try:
         await _store_skill(context, skill, probe, body.examples)
     except ConflictError:
@@ -113,7 +124,7 @@ async def replace_validation_set(
     control = context.view.control
     max_pool_size = MAX_POOL_TOKEN_COUNT // control.manifest.model.sequence_length
     max_sample_count = max(MAX_EVALUATED_SAMPLES, max_pool_size if get_draw_size(control) else 0)
-    validation_set = await _tokenize_examples(context, body.examples, max_sample_count)
+    validation_set = await _tokenize_examples(context, body.examples, max_sample_count, encode_examples)
     if control.held_out_set:
         held_out_set = decode_batch(await context.ledger.replicas.get_asset(control.held_out_set))
         validation_set = await asyncio.to_thread(remove_held_out_samples, validation_set, held_out_set)
@@ -166,7 +177,7 @@ async def replace_held_out_set(
 ) -> schemas.ValidationSet:
     """Replace the held-out set from the next step that begins. It must be disjoint from the pool."""
     held_out_set = await _tokenize_examples(
-        context, body.examples, _limit_sample_count(context, MAX_EVALUATED_SAMPLES)
+        context, body.examples, _limit_sample_count(context, MAX_EVALUATED_SAMPLES), encode_examples
     )
     sha256 = compute_sha256(encode_batch(held_out_set))
     if sha256 != context.view.control.held_out_set:
@@ -212,7 +223,7 @@ async def _append_disjoint_samples(
                     raise
                 await _require_disjoint(description, samples, counterpart)
                 # A pool or probe may be from release 0.1.0, which had no held-out set.
-                if sha256 != context.view.control.held_out_set:
+                if sha256 != context.view.control.held_out_set and not samples.has_own_labels:
                     truncated_samples = await asyncio.to_thread(get_truncated_samples)
                     await _require_disjoint(description, truncated_samples, counterpart)
         await _store_asset(context, encode_batch(samples))
@@ -273,8 +284,11 @@ def _limit_sample_count(context: RequestContext, max_sample_count: int) -> int:
 
 
 async def _tokenize_examples(
-    context: RequestContext, examples: Sequence[Example], max_sample_count: int
-) -> Batch:
+    context: RequestContext,
+    examples: Sequence[Example],
+    max_sample_count: int,
+    encode: Callable[[ModelSpec, Sequence[Example], int], T],
+) -> T:
     if len(examples) > max_sample_count:
         raise InvalidInputError(f"sample_count={len(examples)} exceeds {max_sample_count=}")
     manifest = context.view.control.manifest
@@ -291,7 +305,7 @@ async def _tokenize_examples(
             f"this API server's tokenizer has {digest=} instead of {manifest.tokenizer_digest!r}; "
             "the operator must correct the tokenizer's files and restart the server"
         )
-    return await asyncio.to_thread(encode_examples, manifest.model, examples, max_sample_count)
+    return await asyncio.to_thread(encode, manifest.model, examples, max_sample_count)
 
 
 async def _require_disjoint(description: str, first: Batch, second: Batch) -> None:
@@ -307,4 +321,6 @@ def _is_visible(context: RequestContext, skill: SkillRegistered) -> bool:
 
 
 def _describe_skill(skill: SkillRegistered, is_outdated: bool) -> schemas.Skill:
-    return schemas.Skill(**msgspec.structs.asdict(skill), is_outdated=is_outdated)
+    fields = msgspec.structs.asdict(skill)
+    fields["labels"] = skill.labels or ()
+    return schemas.Skill(**fields, is_outdated=is_outdated)

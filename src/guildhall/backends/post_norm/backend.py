@@ -11,7 +11,7 @@ from guildhall.backends.compilation.native import Target
 from guildhall.backends.compilation.verification import check_result, create_check_batch, perturb_weights
 from guildhall.backends.compiled import CompiledBackend
 from guildhall.backends.eager import EagerBatch, run_split_visit
-from guildhall.backends.interface import BackwardPass, BoundBatch, CutTensor, FloatArray
+from guildhall.backends.interface import Backpropagation, BackwardPass, BoundBatch, CutTensor, FloatArray
 from guildhall.backends.post_norm.cache import FrozenStateCache
 from guildhall.backends.post_norm.encoder import Encoder
 from guildhall.backends.post_norm.evaluation import EncoderBatch
@@ -72,12 +72,37 @@ class PostNormBackend(CompiledBackend):
     ) -> tuple[CutTensor, Vector]:
         return run_split_visit(self, self._model, weights, batch, dropout_seed, out)
 
+    def evaluate_encoder(
+        self, weights: FloatArray, batch: Batch, saves: bool
+    ) -> tuple[FloatArray, Backpropagation]:
+        if self._runs_evaluation():
+            self._checks.gradient.approve_run(lambda: self._compare_kernels(weights, batch))
+        if not self._runs_evaluation():
+            return super().evaluate_encoder(weights, batch, saves)
+        encoder = cast(Encoder, get_encoder(self._model, np.float64))
+        return encoder.run_adapted_layers(weights, batch, self._cache.obtain_states(encoder, batch), saves)
+
     def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch:
         float32, float64 = get_encoder(self._model, np.float32), get_encoder(self._model, np.float64)
         if not (float32 and float64):
             return super().bind_batch(batch, sample_weights)
         bind_kernels = functools.partial(EncoderBatch, self._model, [float32, float64], self._cache)
         return self._bind_checked_batch(bind_kernels, batch, sample_weights)
+
+    def _compare_kernels(self, weights: FloatArray, batch: Batch) -> bool:
+        """Compare the activations and their gradient with eager execution, on random samples of batch."""
+        generator, encoder = np.random.default_rng(), cast(Encoder, get_encoder(self._model, np.float64))
+        samples = batch[generator.integers(len(batch), size=PERIODIC_CHECK_SAMPLE_COUNT)]
+        weights, results = np.asarray(weights, np.float64), []
+        cut_gradient = generator.standard_normal((len(samples), *self._model.cut_shape))
+        for activations, backpropagate in (
+            encoder.run_adapted_layers(weights, samples, encoder.run_frozen_layers(samples), saves=True),
+            self._eager.evaluate_encoder(weights, samples, saves=True),
+        ):
+            backpropagate(cut_gradient, gradient := np.zeros_like(weights))
+            results.append(np.concatenate([activations, gradient], None))
+        self._checks.compare_results(*results)
+        return not self.has_failed
 
     def _runs_evaluation(self) -> bool:
         return not self.has_failed and all(

@@ -1,7 +1,7 @@
 """The forward and backward pass of a post-norm encoder on unpadded tokens, in one precision."""
 
 import functools
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +11,7 @@ from torch import nn
 
 from guildhall.backends.compilation.ir import UnsupportedModelError
 from guildhall.backends.compilation.native import Target
-from guildhall.backends.interface import FloatArray
+from guildhall.backends.interface import Backpropagation, FloatArray
 from guildhall.backends.post_norm.codegen import Dimensions
 from guildhall.backends.post_norm.kernels import Kernels, Normalization
 from guildhall.data.batch import Batch
@@ -20,8 +20,6 @@ from guildhall.models.post_norm import PostNormLayer, PostNormStructure, Project
 from guildhall.models.tensors import list_trainable_parameters
 
 Lengths = NDArray[np.int64]
-# Receives the gradient at the activations, and adds the encoder's gradient to a flat vector.
-Backpropagation = Callable[[FloatArray, FloatArray], None]
 # The position of each trainable parameter in the flat vector.
 _Layout = Mapping[torch.Tensor, slice]
 

@@ -73,8 +73,8 @@ def complete_set(spec: ModelSpec, batch: Batch) -> Batch:
     )
 
 
-def validate_batch(spec: ModelSpec, batch: Batch) -> None:
-    """Raise InvalidInputError unless the model of spec can evaluate batch, which must be a completed set."""
+def validate_tokens(spec: ModelSpec, batch: Batch) -> None:
+    """Raise InvalidInputError unless the encoder of spec can read batch."""
     if len(batch) == 0 or batch.tokens.shape[1] != spec.sequence_length:
         raise InvalidInputError(
             f"tokens have shape={batch.tokens.shape}; "
@@ -84,6 +84,11 @@ def validate_batch(spec: ModelSpec, batch: Batch) -> None:
         raise InvalidInputError(f"a token is outside [0, vocabulary_size={spec.vocabulary_size})")
     if batch.lengths.min() < 1 or batch.lengths.max() > spec.sequence_length:
         raise InvalidInputError(f"a length is outside [1, sequence_length={spec.sequence_length}]")
+
+
+def validate_batch(spec: ModelSpec, batch: Batch) -> None:
+    """Raise InvalidInputError unless the model of spec can evaluate batch, which must be a completed set."""
+    validate_tokens(spec, batch)
     validate_targets(spec, batch.tasks, batch.labels)
     if not spec.has_task_heads:
         return

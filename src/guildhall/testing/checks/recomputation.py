@@ -17,7 +17,7 @@ from guildhall.accounting.export_format import Frame, StepFrame
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.config import Disclosure, SyntheticSource
-from guildhall.data.batch import decode_batch
+from guildhall.data.batch import Batch, decode_batch
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.protection.noise_keys import derive_synthetic_key
@@ -38,6 +38,7 @@ from guildhall.testing.checks.reference_entries import (
     resolve_near_ties,
 )
 from guildhall.testing.checks.reference_noise import NoiseChecker
+from guildhall.testing.checks.reference_own_labels import HeadBaseline
 from guildhall.testing.checks.reference_rounding import (
     Alternatives,
     find_changed_elements,
@@ -298,6 +299,10 @@ def create_step_inputs(
     sample_weights = factors * list_sample_weights(record, len(validation_set))
     half_weights = factors * list_half_weights(record, len(validation_set))
     skills = (skill for _, skill in ledger.select_changes(events.SkillRegistered))
+
+    def create_probe_baseline(probe: Batch) -> LossBaseline | HeadBaseline:
+        return HeadBaseline(manifest.model, weights, probe) if probe.tasks[0] < 0 else create_baseline(probe)
+
     return StepInputs(
         manifest=manifest,
         policy=ledger.policies[step],
@@ -311,7 +316,9 @@ def create_step_inputs(
             if subset
             else None
         ),
-        probes={skill.name: create_baseline(decode_batch(ledger.assets[skill.probe])) for skill in skills},
+        probes={
+            skill.name: create_probe_baseline(decode_batch(ledger.assets[skill.probe])) for skill in skills
+        },
         supplementary_noise=optimizer.compute_supplement(
             manifest.model, record, ledger.entries[step], _derive_noise_keys(evidence)
         ),

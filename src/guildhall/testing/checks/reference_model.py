@@ -72,6 +72,22 @@ class ReferenceModel:
             gradient += self._run_backward(self._run_forward(batch[rows], None) @ factors[rows])
         return gradient
 
+    def compute_features(self, weights: Vector64, batch: Batch) -> Vector64:
+        """Return the encoder's output in evaluation mode, as one row per sample."""
+        self._load_weights(weights)
+        with torch.no_grad():
+            return torch.cat([self._run_features(batch[rows]) for rows in list_chunks(batch)]).numpy()
+
+    def differentiate_features(self, weights: Vector64, batch: Batch, factors: Vector64) -> Vector64:
+        """Return the gradient of the sum of compute_features times factors."""
+        self._load_weights(weights)
+        gradient = np.zeros_like(weights)
+        for rows in list_chunks(batch):
+            gradient += self._run_backward(
+                (self._run_features(batch[rows]) * torch.tensor(factors[rows])).sum()
+            )
+        return gradient
+
     def draw_head_direction(
         self, weights: Vector64, batch: Batch, variances: Vector64, seed: int
     ) -> Vector64 | None:
@@ -155,6 +171,11 @@ class ReferenceModel:
         with Float64Mode():
             task_logits = self._module.trunk(activations).split(self._label_counts, dim=1)
         return torch.cat([logits.log_softmax(dim=1) for logits in task_logits], dim=1)
+
+    def _run_features(self, batch: Batch) -> torch.Tensor:
+        outputs = self._run_encoder(batch, None)
+        has_token_states = outputs.ndim > 2 and outputs.shape[1] == self._spec.sequence_length
+        return (outputs.mean(1) if has_token_states else outputs).reshape(len(batch), -1)
 
     def _run_encoder(self, batch: Batch, dropout_seed: int | None) -> torch.Tensor:
         tokens, lengths = (

@@ -140,6 +140,7 @@ def _create_skills(workload: Workload) -> tuple[SkillSpec, ...]:
                 sample_count=workload.rules.probe_sample_count,
                 min_length=workload.min_sample_length,
             ),
+            has_own_labels=index >= workload.rules.skill_count - workload.rules.own_label_skill_count,
         )
         for index in range(workload.rules.skill_count)
     )

@@ -118,6 +118,8 @@ class Service(Settings, frozen=True, kw_only=True):
 class RuleMix(Settings, frozen=True, kw_only=True):
     skill_count: PositiveInt = 8
     probe_sample_count: PositiveInt = 64
+    # The last this many skills have their own labels, and so are measured by a head outside the model.
+    own_label_skill_count: Annotated[int, Meta(ge=0)] = 0
     # 60% of 400 members hold 1.5 rules each: 240 members and 360 rules.
     member_fraction: Fraction = 0.6
     rules_per_member: Annotated[float, Meta(ge=1, le=32)] = 1.5
@@ -128,6 +130,10 @@ class RuleMix(Settings, frozen=True, kw_only=True):
     update_norm_limit: Rate = 0.02
 
     def __post_init__(self) -> None:
+        if self.own_label_skill_count > self.skill_count:
+            raise ValueError(
+                f"own_label_skill_count={self.own_label_skill_count} exceeds skill_count={self.skill_count}"
+            )
         if self.rules_per_member > self.skill_count:
             raise ValueError(
                 f"rules_per_member={self.rules_per_member} exceeds skill_count={self.skill_count}"
