@@ -1,7 +1,7 @@
 """A vector in 8 bits per element, rounded up or down at random so that its expectation is unchanged.
 
 Each tensor is divided into blocks of 64 elements, of which the last may be shorter. The bytes are a float32
-unit per block, followed by an int8 level per element. docs/traversal-learning.md defines the rounding.
+unit per block, followed by an int8 level per element. journal/rounded-visits.md defines the rounding.
 """
 
 from collections.abc import Iterable
