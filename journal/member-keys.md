@@ -111,3 +111,15 @@ The operator can change the service's code. With your keys in place, it still ca
   A program that calls `confirm_profile`, or removes a rule with `edit_profile`, signs what the service shows it. One that only adds to the result of the same client's `get_profile` signs nothing.
 - **Stop you from training and earning.** It can add rules in your name, skip you, remove you, or replace your keys in the ledger, which revokes your nodes. Your nodes never follow keys that they have not pinned or adopted.
 - **Register its own keys before you do.** Your `key create` then fails, and an enrollment prints a public key that you do not know. Replace them as above.
+
+### Sign from another language
+
+All keys and signatures are Ed25519 in lowercase hexadecimal, and messages are UTF-8. A key file is TOML, and its `private_key` is the 32-byte seed.
+
+1. `GET /v1/members/ID/signing-context` returns `terms`, the `probes` that you may name, and your latest `signed_profile`.
+2. Copy `terms`. For an edit, add 1 to `version`, replace `rules`, and set `probes` to those of the skills that the rules name.
+3. Add `purpose`, which is `edit`, `confirmation` or `keys`, and `sequence`: the Unix time in milliseconds, or the latest statement's `sequence` plus 1 if that is larger.
+4. Encode this as any JSON text `STATEMENT`, and sign `guildhall profile\nSTATEMENT`.
+5. Add `"signed_profile": {"certificate": ..., "statement": STATEMENT, "signature": ...}` to the request, with the `certificate` of the signing key's file.
+
+A certificate's `signature` is that of the recovery key over `guildhall signing key\nSIGNING_KEY\nSEQUENCE`.

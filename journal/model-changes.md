@@ -99,3 +99,14 @@ The optimizer state restarts, but the learning rate's decay does not. For a new 
 Files need no `task` column while only one task has labels. When you add another, the first becomes the default task, so
 those files keep their meaning, and rows of the new task must name it. To choose another default, set `is_default = true`
 on that task. With `is_default = false` on the first one, every row must name its task. Either choice withholds the members whose rules omit a task.
+
+### The model digest
+
+The **model digest** covers this table, the tokenizer's content, the parameter shapes and all frozen weights
+and buffers. A worker refuses an agent with another digest.
+
+The digest does not cover code, so install the same version of a factory everywhere. The ledger records the model's float64 outputs, gradient, dropout and other noise on a fixed input.
+An agent or a worker whose values differ by more than a millionth is refused, and a refused worker's scorers run no job.
+
+If a release before 0.4.0 recorded the current model, the ledger has only coarser values until the next [model change](../docs/models.md#change-the-model). Workers then compare agents with their own values,
+and training pauses while two workers differ from each other. The values that 0.4.0 recorded cover no noise but PyTorch's own dropout.

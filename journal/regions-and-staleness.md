@@ -137,3 +137,19 @@ the 40 members relative to the other 360, with a standard error of 0.02. Every m
 | direct* | 200 ms | 0 | 0.66 | 1.021 |
 
 Two exchanges account for 0.4 s. The rest is consistent with one hedge per step for a distant member's straggler.
+
+## The design in release 0.5.0
+
+### Configure a deployment
+
+In the [inventory](../docs/deployment.md#the-inventory), set `round_trip_seconds` and each host's `region`.
+
+- Use five replicas, at most two per region. Put orchestrators and API servers in at least two regions.
+- Give each region two or more worker hosts, with cores in proportion to its members.
+- Each member adds `region = "east"` at the top of every node's `agent.toml`. The workers of that region then serve
+  it, and other workers only while the region has none. An unknown or missing region selects among all workers.
+
+The members of a lost region are skipped until their agents reach a worker again.
+
+With a round trip above 20 ms, the orchestrator plans further ahead, so a profile edit's `effective_step` is a few steps later. A step that
+begins after an edit was acknowledged always uses that edit.

@@ -63,3 +63,11 @@ A settlement that every replica lacks is recomputed, checked against its SHA-256
 
 If every copy of a segment is damaged, the replicas combine their intact records. If one record is damaged in every copy, [restore a backup](restore.md#what-a-restore-suspends).
 Without a reachable replica that holds the head, training and reads pause.
+
+### Replace a replica's disk
+
+Replace one replica at a time. A new machine needs the replica's configuration, credentials and address, unless you [move](reconfiguration.md#replace-a-machine-that-is-gone) the replica. `replace` moves old data to
+`replaced-*`; delete that, and go on to the next replica, once `ledger status` shows every replica as ready.
+While the ledger runs, `replace` refuses unless a majority is ready without this replica, which could otherwise hold the only copy of a file.
+If the state is `serving, with lost files`, first [look for those](#automatic-repair) in `replaced-*`.
+If the others wait for a file that this disk has lost too, pass `--force`. That also discards the replica's record of the latest commit, which could [reveal a rollback](etcd-guard.md#the-guard) of the other disks.
