@@ -64,7 +64,7 @@ A file needs no `task` column while one task has labels. Adding a second task ma
 ### What carries over
 
 Edit `[model]` in the cooperative file, and give `[validation]` samples for every task. The command refuses a task
-without samples, because data for it would earn nothing. Then, while the ledger runs:
+without samples, because data for it would earn nothing. Then run `guildhall model change` while the ledger runs.
 
 The change is atomic; after an interruption, repeat the command.
 The ledger records it in up to 8 steps that train nothing, whose entries are skipped as `model_change`.

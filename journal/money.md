@@ -52,7 +52,7 @@ numbers or dates (`007`), import that column as text.
 This writes three files for every member, or for each `--member`. A member can write its own with its own token.
 `2027-01-MEMBER.txt` is the [breakdown](../docs/pay.md#settlement-rules), which says in plain words what each cause cost.
 `2027-01-MEMBER.proof.json` shows that the service has [signed](../docs/audit.md#receipts-and-statements) the amount.
-In `2027-01-MEMBER.csv`, each row is one training step, in which the member's data helped the model (`credit`) or harmed it (`penalty`):
+In `2027-01-MEMBER.csv`, each row is one training step, in which the member's data helped the model (`credit`) or harmed it (`penalty`).
 
 The `share_cents` column adds up to exactly the member's amount, and only applied updates have a share. Under the default rule, a month also pays for earlier months,
 so the file begins with their steps, and `month` names the month of each step. Each month's part of the amount is divided among its steps by their samples, after discounts.
