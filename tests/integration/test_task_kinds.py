@@ -10,7 +10,7 @@ from guildhall.config import SyntheticSource
 from tests.e2e.test_ethics_officer import pause_training, verify_forged_entry
 from tests.support.cluster import run_cluster, wait_for_steps
 from tests.support.replay import RecordedRun
-from tests.support.task_kinds import MIXED_SPEC
+from tests.support.task_kinds import CAUSAL_SPEC, MIXED_SPEC
 from tests.support.training import create_training_spec, wait_for_entry, wait_for_members
 
 TAGGING_INDEX, EMBEDDING_INDEX = 1, 5
@@ -64,3 +64,23 @@ def test_steps_match_the_float64_reference_and_pass_verification_and_the_audit(t
     run.verify_steps({entry.step for entry in entries})
     assert run.protected_scores
     assert {entry.reason for entry in run.list_entries("archive") if entry.path} == {"all_excluded"}
+
+
+def test_causal_step_matches_the_float64_reference_and_passes_verification(tmp_path):
+    """A model has at most one task for unlabelled text, so the other test cannot include this kind."""
+    members = create_member("open", "members"), create_member("hidden", "protected")
+    validation = SyntheticValidation(sample_count=16, min_length=3)
+    spec = create_training_spec(
+        len(members), model=CAUSAL_SPEC, members=members, skills=(), validation=validation
+    )
+    with run_cluster(tmp_path, replace(spec, custodian_count=1)) as cluster:
+        entries = [
+            wait_for_entry(cluster, each.member_id, lambda entry: entry.status == "applied")
+            for each in members
+        ]
+        with pause_training(cluster):
+            run = RecordedRun(cluster, spec)
+            assert [verify_forged_entry(cluster, entry) for entry in entries] == [set(), set()]
+
+    run.verify_steps({entry.step for entry in entries})
+    assert run.protected_scores

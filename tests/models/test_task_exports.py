@@ -9,7 +9,7 @@ import torch
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
-from guildhall.accounting.manifest import Task
+from guildhall.accounting.manifest import ModelSpec, Task
 from guildhall.accounting.records import compute_sha256
 from guildhall.backends.selection import get_backend
 from guildhall.cli.model import app
@@ -24,7 +24,7 @@ from guildhall.models.prediction import Predictor
 from guildhall.testing.checks.reference_model import ReferenceModel
 from tests.support.centralized import compute_relative_error
 from tests.support.models import create_initial_export
-from tests.support.pretrained import write_random_encoder
+from tests.support.pretrained import require_pretrained_model, write_random_encoder
 from tests.support.task_kinds import TASKS
 
 transformers = pytest.importorskip("transformers", reason="the huggingface extra is not installed")
@@ -203,6 +203,18 @@ def test_random_head_or_wrong_direction_is_refused(tmp_path, model_type, class_n
 
     with pytest.raises(InvalidInputError, match=message):
         build_new_model(spec)
+
+
+def test_gradient_is_accurate_with_large_attention_logits():
+    """Those of this model reach 65,000."""
+    require_pretrained_model(name := "EleutherAI/pythia-14m")
+    spec = complete_options(
+        ModelSpec(factory="huggingface", tasks=(CAUSAL_TASK,), tokenizer=name, vocabulary_size=50277)
+    )
+    model, batch = build_model(spec), encode_examples(spec, [Example(TEXT)])
+    expected = ReferenceModel(spec).compute_visit_gradient(np.float64(model.initial_weights), batch, 7)
+
+    assert compute_relative_error(run_visit(model, model.initial_weights, batch, 7), expected) < 5e-3
 
 
 def test_kernels_give_pairs_their_token_types(tmp_path):

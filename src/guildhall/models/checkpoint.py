@@ -162,6 +162,10 @@ def load_checkpoint(spec: ModelSpec) -> Checkpoint:
         settings = {} if _has_local_adapter(name, revision) else _read_settings(name, revision)
         attention = settings.get("_attn_implementation") or settings.get("attn_implementation")
         attention = attention if attention in LOCAL_ATTENTION_IMPLEMENTATIONS else None
+        if spec.has_task_heads:
+            # With large logits, the float32 gradient of the fused kernel is far off: by 21% for Pythia-14m.
+            # The entries of other models were recorded with that kernel.
+            attention = "eager"
         model, report = model_class.from_pretrained(
             # After an interrupted download, only loading by name fetches the missing files.
             _find_local_directory(name, revision) or name,
