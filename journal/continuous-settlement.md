@@ -154,8 +154,9 @@ A month's `W` is the sum of its `w`, and its `Q` is the sum of `w * average_quot
 ```text
 divisor    = max(applied, 10^15 * magnitude // max(1, 10^15 * (sum of magnitude) // (sum of applied)))
 rate       = 10^15 * (sum of w * score over all members) // (sum of applied) + 10^15 * net_excess // divisor
+rate       = rate // length
 median     = band(rate, 40)
-noise      = 3000 * (10^15 * (absolute_excess - |net_excess|) // divisor) // isqrt(1000 * max(1000, applied_W))
+noise      = 3000 * (10^15 * (absolute_excess - |net_excess|) // divisor) // isqrt(1000 * max(1000, applied_W)) // length
 deviation  = max(noise, band(noise, 40), band(|rate - median|, 40))
 tolerance  = max(deviation, |median| // 3)
 scale      = max(|median|, 5 * deviation)
@@ -163,9 +164,10 @@ ignored    = clip(min(0, median - tolerance) - rate, 0, 10 * tolerance)
 difference = rate + ignored - clip(rate, median - tolerance, median + tolerance)
 value      = applied * max(0, 1 + difference / (scale - tolerance)), or applied if scale is 0
 novelty    = min(1, 5 * g / band(g, 10))^2, where g = 10^15 * norm // applied, or 1 if the band is 0
-value      = floor(novelty * min(value, max_rate_percent / 100 * (applied + vetoed)))
+value      = floor(length * novelty * min(value, max_rate_percent / 100 * (applied + vetoed)))
 ```
 
+`length` is the member's [verified mean of tokens](token-pay.md), divided by `default_token_count` and rounded up to thousandths. Without one it is 1.
 `divisor` scales down the differences of a member whose steps had larger scores than the whole month.
 In the band of `|rate - median|`, no member has more votes than a quarter of all others' together. The term `ignored` keeps a moderately negative rate from costing more,
 because a new member's scores are especially noisy after convergence. `novelty` finds no repeats in a member that supplies more than about a fifth of the samples.

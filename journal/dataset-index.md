@@ -88,7 +88,7 @@ such as `#recycle`, `@Recycle`, `$RECYCLE.BIN` and `~snapshot`. It indexes the f
 
 `guildhall node data --config FILE` shows how far indexing has progressed, and how many rows are used and left out. With `--left-out`, it lists each invalid, rejected or unlabelled row.
 
-A rule that excludes the default task, or any task of a model with [other kinds](task-files.md#other-kinds-of-task), also excludes rows that have a blank target and no `task` column, and a language model's lines with tabs. In JSON, a missing `label` counts as blank, so give unlabelled text `"task": ""`.
+A rule that excludes any labelled task also omits unlabelled rows that [name no task](task-files.md#ambiguous-files). In a model with only classification and `masked-token`, a table with one column and lines of text without tabs are exempt.
 
 **The files of a transactional table are refused**, here and in validation sets and probes, because they keep rows that
 the table has deleted or replaced. Export the current rows to another directory. Tables such as Delta Lake, Iceberg and Hudi are recognized by their marker files. A table whose metadata is stored elsewhere is not recognized.

@@ -46,10 +46,22 @@ The end of a text therefore depends on its last line alone: its length, its fina
 - The header `Text Pair` was an ignored column, so scored pairs trained as unlabelled text. Sample files with other spellings of their headers showed that.
 - A review found rows that trained under another task, past an exclusion of their own. An empty list of spans in `labels` was an empty set of labels, and pairs whose null label was omitted were translations.
   Columns named by languages went to the default task, and a table of names and notes passed for translations. Lists now follow the evidence of their column, and a translation needs evidence of its own.
-  Requiring a `task=` directory for every table without a header was rejected, because that is the usual form of a translation memory. Two columns of unrelated phrases with similar lengths still pass.
+  Requiring a `task=` directory for every table without a header was rejected, because that is the usual form of a translation memory. [That was a mistake.](#ambiguous-files)
 - A second review found tables that no task recognized, and which then trained the language model past an exclusion. One column per label is now read, and any exclusion omits text with tabs.
-  Targets in a column with another name still make a row unlabelled text.
 - 200,000 random rows found one crash, for a null text. 15,000 files with random damage found no crash and no sample in an index that the whole file does not give.
+
+## Ambiguous files
+
+Three kinds of file had two readings with the same bytes, and the reader chose one. Each review found another way past its heuristics, so we replaced them by a demand for evidence.
+
+| File | Before | Now | Cost |
+| --- | --- | --- | --- |
+| Targets in an unknown column, or tags without `B-` in a `.txt` file | They trained as unlabelled text, even if the profile excluded their task | Under any exclusion of a labelled task, a row must name its task in a column or a directory. The agent logs each file once, and `node data` counts the rows. | An archive that excludes any task must rename a directory. |
+| Two columns without a header | Translations, if lengths and endings were similar | Refused unless the directory names a task | The usual export of a translation memory needs a header or a directory. |
+| A last CoNLL sentence without a blank line | It trained once the file was idle | Left out, with a message | One sentence of many public files. In a validation set it is an error. |
+
+The first rule applies when a visit reads its samples, so an edit of the profile needs no new index. Refusing such files for every member would have stopped all plain text in a mixed model.
+Plain text of a model with only classification stays as in release 0.4.0, because none of its tasks reads that format. Entries of earlier formats verify under the earlier rule.
 
 ## Measurements
 
@@ -70,7 +82,7 @@ One run each with the hashing tokenizer, `sequence_length = 256` and rows of abo
 | doccano | 1.9, 19 | 0.6, 5.9 | 60, 69 | 3.0, 2.7 |
 | Label Studio | 5.1, 50 | 1.0, 12.2 | 73, 102 | 1.8, 1.7 |
 | One annotated document | 2.1, 22 | 1.7, 19.0 | 89, 460 | 9.4, 11.7 |
-| CoNLL without blank lines | 1.8, 18 | 2.5, 28.5 | 116, 724 | 9.4, 12.5 |
+| CoNLL as one sentence | 1.8, 18 | 2.5, 28.5 | 116, 724 | 9.4, 12.5 |
 | TMX | 2.3, 23 | 0.8, 7.0 | 59, 77 | 0.9, 0.9 |
 | Two-column TSV | 2.2, 22 | 0.9, 7.0 | 65, 77 | 1.0, 0.9 |
 | Wrapped text | 2.0, 20 | 0.3, 2.5 | 61, 72 | 0.5, 0.4 |
@@ -162,7 +174,7 @@ Translations may also be in these forms:
 - TMX in any declared encoding. Notes, properties and inline codes are dropped. XML entities are never expanded, and a unit that uses one or is malformed is left out.
 - A `translation` object, such as `{"en": "It rains.", "de": "Es regnet."}`.
 - A table whose header is two languages.
-- Two columns with a tab between them and no header, if most rows are phrases with similar lengths and endings. Otherwise add the header `source` and `target`.
+- Two columns with a tab between them and no header, in a directory named `task=NAME`. Otherwise add the header `source` and `target`.
 
 With more than two languages, the task's `languages` selects the texts. `en` matches `en-GB`, but `en-US` does not. A row that lacks one of them is left out, also of a validation set.
 

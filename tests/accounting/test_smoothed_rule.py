@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from guildhall.accounting.control.adjustments import Adjustment
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.entries import Status
 from guildhall.accounting.pay.weighted_totals import WeightedTotals
 from guildhall.testing.checks.reference_weights import compute_reference_weights
@@ -26,6 +27,23 @@ def test_learning_month_pays_by_score_beyond_the_tolerance():
     month = [create_step([1000] * 7 + [0, 400, 90_000, -300])]
     assert compute_relative_pay(month) == [100] * 7 + [0, 60, 120, 0]
     assert list(settle_months(month).excess_scores) == [MEMBER_IDS[9]]
+
+
+@pytest.mark.parametrize(
+    ("token_count", "quota", "rate", "expected_percent"),
+    [
+        pytest.param(200, 10, 10_000, 1000, id="long"),
+        pytest.param(200, 1, 10_000, 100, id="equal_tokens"),
+        # The norm limit counts samples, so a third of each text has nearly the score of the whole.
+        pytest.param(7, 10, 800, 42, id="short"),
+        pytest.param(200, 10, 1000, 150, id="shortened_after_verification"),
+        pytest.param(200, 10, 0, 0, id="useless"),
+    ],
+)
+def test_verified_length_pays_for_tokens_as_far_as_scores_support(token_count, quota, rate, expected_percent):
+    month = [create_step([1000] * 7 + [rate], [10] * 7 + [quota])] * 100
+    rules = PayRules(mean_token_counts={MEMBER_IDS[7]: token_count}, default_token_count=20)
+    assert compute_relative_pay(month, pay_rules=rules) == [100] * 7 + [expected_percent]
 
 
 @pytest.mark.parametrize("offset", [0, -500], ids=["converged", "overfitted"])
@@ -182,8 +200,9 @@ def create_random_step(generator, member_count):
     )
 
 
+@pytest.mark.parametrize("has_lengths", [False, True])
 @pytest.mark.parametrize("rule", ["monthly", "smoothed"])
-def test_weights_equal_the_reference_and_require_an_applied_update(rule):
+def test_weights_equal_the_reference_and_require_an_applied_update(rule, has_lengths):
     generator = random.Random(1)
     for _ in range(120):
         member_count, max_rate_percent = generator.randint(1, 7), generator.choice((None, 100, 120))
@@ -196,10 +215,12 @@ def test_weights_equal_the_reference_and_require_an_applied_update(rule):
             Adjustment(member_id="m00", discount_percent=percent, reason="r", timestamp=0, token_sha256="")
             for percent in generator.sample((0, 33, 100), generator.randint(0, 2))
         )
+        token_counts = {key: generator.choice((3, 17, 256)) for key in MEMBER_IDS[: 5 * has_lengths : 2]}
+        rules = PayRules(mean_token_counts=token_counts, default_token_count=21)
         settlement = settle_months(
-            *months, rule=rule, max_rate_percent=max_rate_percent, adjustments=adjustments
+            *months, rule=rule, max_rate_percent=max_rate_percent, adjustments=adjustments, pay_rules=rules
         )
-        expected = compute_reference_weights(settlement, MEMBER_IDS, months, rule, max_rate_percent)
+        expected = compute_reference_weights(settlement, MEMBER_IDS, months, rule, max_rate_percent, rules)
         assert settlement.weights == dict.fromkeys(settlement.weights, 0) | expected
         contributors = {
             MEMBER_IDS[index]

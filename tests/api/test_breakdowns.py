@@ -35,14 +35,14 @@ SKIPPED = {"status": Status.SKIPPED, "score": 0, "sample_count": 0}
 class TableLedger:
     """Serves a table of entries. Every cell starts as an applied entry; column 0 is the explained member."""
 
-    def __init__(self, rule="smoothed", sizes=(1000, 1000, 1000)):
+    def __init__(self, rule="smoothed", sizes=(1000, 1000, 1000), **pay_rules):
         self.store = self.replicas = self.treasury = self
         self.adjustments, self.read_count = (), 0
         self.months = (Month(FIRST_MONTH, 0, STEP_COUNT),)
         control = MemoryLedger().control
         changes = [
             events.PolicyChanged(replace(control.policy, target_batch_size=3 * QUOTA)),
-            events.PayRulesScheduled(PayRules(settlement_rule=rule), FIRST_MONTH),
+            events.PayRulesScheduled(PayRules(settlement_rule=rule, **pay_rules), FIRST_MONTH),
             events.PayRulesAdopted(FIRST_MONTH),
             *(
                 events.NodeDataChanged(key, "node", size, key)
@@ -160,6 +160,14 @@ async def test_each_cause_has_its_cost_and_a_veto_names_its_skill(rule):
     }
     expected = '-62.50 EUR  Vetoes by your rule against improving the skill "pricing", in 64 of 1,024 steps'
     assert expected in format_breakdown(breakdown, Currency("EUR", 2))
+
+
+@run_async
+async def test_short_samples_cost_their_missing_tokens():
+    ledger = TableLedger(mean_token_counts={MEMBER_IDS[0]: 10}, default_token_count=20)
+    ledger.set_columns(slice(None), score=SCORE // 2)
+    breakdown = await ledger.create_breakdown()
+    assert (get_costs(breakdown), breakdown.amount_cents) == ({("sample_length", None): 50_000}, 60_000)
 
 
 @run_async

@@ -30,6 +30,7 @@ from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.report import describe_usage
 from guildhall.data.kinds import validate_batch
 from guildhall.errors import InvalidInputError
+from guildhall.member.node_data import estimate_mean_token_count
 from tests.data.test_file_dataset import open_files
 from tests.support.models import TEXT_SPEC
 from tests.support.task_kinds import MIXED_SPEC
@@ -632,3 +633,10 @@ def test_exclusion_omits_masked_token_rows_with_other_columns(tmp_path, name, co
 def test_classification_model_refuses_the_files_of_other_kinds(tmp_path, name):
     with pytest.raises(InvalidInputError, match=r"but the model has none|'text'"):
         read_examples(write_file(tmp_path / name, FILES[name][0]), TEXT_SPEC)
+
+
+def test_mean_token_count_includes_both_texts_of_an_embedding_pair(tmp_path):
+    rows = [{"text": "one two three four five six seven"}, {"source": "one two", "target": "eins zwei drei"}]
+    path = write_file(tmp_path / "rows.jsonl", format_json_lines(rows))
+    open_files(path, spec=SPEC)
+    assert estimate_mean_token_count(Catalog((path,), SPEC, path.parent / "cache")) == 6

@@ -1,7 +1,10 @@
 """On a running cluster, nodes that hide repeats or send random labels are reported and discounted."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from guildhall.accounting.audit.exports import audit_export
@@ -15,6 +18,7 @@ from guildhall.config import SyntheticSource
 from guildhall.errors import IntegrityError, PermissionDeniedError
 from guildhall.formats.weights import decode_checkpoint
 from guildhall.testing.checks.ledger import ExportedLedger
+from guildhall.testing.checks.settlements import check_amounts_follow_from_the_entries
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_steps
 from tests.support.commands import run_guildhall
 from tests.support.waiting import wait_until
@@ -58,7 +62,10 @@ def cluster(tmp_path_factory):
 @pytest.fixture(scope="module")
 def export_file(cluster, tmp_path_factory):
     """Covers a change of the rules and a restart of the orchestrator."""
-    assert "max_rate_percent=100" in run_pay_command(cluster, "adopt", "max_rate_percent=100").stdout
+    lengths = "default_token_count=16", "mean_token_counts.honest-0=4"
+    assert (
+        "max_rate_percent=100" in run_pay_command(cluster, "adopt", "max_rate_percent=100", *lengths).stdout
+    )
     with cluster.create_client("treasurer") as client:
         client.settle_month(client.get_status().open_month, 10_000, end_early=True)
         cluster.kill_process("orchestrator-0")
@@ -85,8 +92,33 @@ def test_operator_sees_the_findings_and_a_member_only_its_own(cluster):
             client.schedule_pay_rules(PayRules())
 
 
-def test_invalid_rules_are_refused(cluster):
-    assert ">= 100" in run_pay_command(cluster, "adopt", "max_rate_percent=99", expected_exit_code=1).stderr
+@pytest.mark.parametrize(
+    ("assignments", "message"),
+    [
+        ("max_rate_percent=99", ">= 100"),
+        ("default_token_count=9 mean_token_counts.nobody=4", "unknown member_ids=['nobody']"),
+        ("default_token_count=9 mean_token_counts.random=2560", "no sample has a mean of 2560 tokens"),
+    ],
+)
+def test_invalid_rules_are_refused(cluster, assignments, message):
+    assert message in run_pay_command(cluster, "adopt", *assignments.split(), expected_exit_code=1).stderr
+
+
+def test_verified_length_counts_from_the_next_month_and_is_hidden_from_other_members(cluster, export_file):
+    first, second = audit_export(export_file).settlements.values()
+    assert (first.relative_lengths, second.relative_lengths) == (UNSET, {"honest-0": 250})
+    assert second.amounts["honest-0"] < 0.5 * max(second.amounts.values())
+    assert not [
+        *check_amounts_follow_from_the_entries(
+            SimpleNamespace(ledger=ExportedLedger(read_export(export_file)))
+        )
+    ]
+    for member_id, expected_counts in ("honest-0", {"honest-0": 4}), ("honest-1", {}):
+        with cluster.create_client(member_id) as client:
+            assert client.get_pay_rules().current.mean_token_counts == expected_counts
+            assert (
+                client.get_settlement(second.month).relative_lengths or {}
+            ).keys() == expected_counts.keys()
 
 
 def test_audit_reproduces_discounts_and_amounts_across_a_restart(export_file):
@@ -98,7 +130,9 @@ def test_audit_reproduces_discounts_and_amounts_across_a_restart(export_file):
     assert ledger.entries["discount"][first_step_of_epoch, 3:].min() > 500
 
 
-@pytest.mark.parametrize("name", ["discount", "sample_count", "batch_size", "max_rate_percent"])
+@pytest.mark.parametrize(
+    "name", ["discount", "sample_count", "batch_size", "max_rate_percent", "relative_lengths"]
+)
 def test_audit_detects_a_wrong_limit(export_file, name):
     ledger = ExportedLedger(read_export(export_file))
     control = apply_events(None, ledger.records[0].events)
@@ -112,6 +146,9 @@ def test_audit_detects_a_wrong_limit(export_file, name):
             auditor.verify_step(
                 replace(record, batch_size=record.batch_size + (name == "batch_size")), entries, control
             )
-        auditor.verify_months(
-            ledger.months, [replace(ledger.settlements[0].settlement, max_rate_percent=None)]
+        terms = (
+            {"relative_lengths": {"random": 2000}}
+            if name == "relative_lengths"
+            else {"max_rate_percent": None}
         )
+        auditor.verify_months(ledger.months, [replace(ledger.settlements[0].settlement, **terms)])

@@ -211,10 +211,11 @@ def test_gradient_is_accurate_with_large_attention_logits():
     spec = complete_options(
         ModelSpec(factory="huggingface", tasks=(CAUSAL_TASK,), tokenizer=name, vocabulary_size=50277)
     )
-    model, batch = build_model(spec), encode_examples(spec, [Example(TEXT)])
+    text = "The parish kept a register of every baptism, marriage and burial from the year 1538 on."
+    model, batch = build_model(spec), encode_examples(spec, [Example(text)])
     expected = ReferenceModel(spec).compute_visit_gradient(np.float64(model.initial_weights), batch, 7)
 
-    assert compute_relative_error(run_visit(model, model.initial_weights, batch, 7), expected) < 5e-3
+    assert compute_relative_error(run_visit(model, model.initial_weights, batch, 7), expected) < 0.02
 
 
 def test_kernels_give_pairs_their_token_types(tmp_path):

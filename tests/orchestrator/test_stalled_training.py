@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from guildhall.accounting.control import events
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.entries import Reason, create_entries
 from guildhall.accounting.profiles import MaxSkillGain
 from guildhall.formats.weights import Checkpoint
@@ -90,6 +91,24 @@ def test_size_of_a_visit_has_a_protected_nodes_probes_and_no_excluded_samples():
     step.record_update("worker", ShardUpdate(step.key, entries.tobytes(), b"", (1,) * 4, (0.1,) * 4, 0))
     parent = PlannerState(Checkpoint(np.zeros(0, np.float32), np.zeros(0, np.int64)), membership.control, {})
     assert step.reduce_shards(parent, Mock()).quotas.tolist() == [288, 32, 0, 22]
+
+
+@pytest.mark.parametrize("token_count", [16, 256])
+def test_member_with_long_samples_is_slow_only_without_a_verified_length(token_count):
+    rules = PayRules(mean_token_counts={"member-0": token_count}, default_token_count=16)
+    membership = create_membership(["members"] * 32, events.PayRulesScheduled(rules, "2999-01"))
+    (plan,) = build_plans(membership, [0])
+    assert plan.visit_sizes[:2].tolist() == [2 * token_count, 32]
+    step = PendingStep(plan, SimpleNamespace(control=membership.control), {"worker": range(4)}, ())
+    entries = create_entries(4)
+    entries["member_index"] = range(4)
+    step.record_update("worker", ShardUpdate(step.key, entries.tobytes(), b"", (16, 1, 1, 1), (0.1,) * 4, 0))
+    parent = PlannerState(Checkpoint(np.zeros(0, np.float32), np.zeros(0, np.int64)), membership.control, {})
+    visits, estimate = step.reduce_shards(parent, Mock()), DurationEstimate()
+    estimate.add_members(4)
+    for _ in range(10):
+        estimate.record_step(visits, 16.0)
+    assert estimate.find_slow_members(1.0).tolist() == [token_count == 16, False, False, False]
 
 
 @pytest.mark.parametrize("other_reason", [Reason.INVALID, Reason.NOT_DUE, Reason.NONE])

@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 
+from guildhall.accounting.control.pay_rules import compute_relative_lengths
 from guildhall.accounting.entries import Reason, Status, create_entries
 from guildhall.accounting.pay.month_totals import Boundary, compute_month_totals
 from guildhall.accounting.pay.settlement import settle_totals
@@ -41,11 +42,12 @@ def sum_steps(steps, start=None):
 
 
 def settle_boundaries(
-    boundaries, rule="smoothed", max_rate_percent=120, adjustments=(), version=RULE_VERSION
+    boundaries, rule="smoothed", max_rate_percent=120, adjustments=(), version=RULE_VERSION, pay_rules=None
 ):
     """Settle the month between the last two of boundaries."""
     history = [compute_month_totals("", 0, 0, MEMBER_IDS, *pair) for pair in itertools.pairwise(boundaries)]
-    return settle_totals(history[::-1], REVENUE_CENTS, rule, max_rate_percent, adjustments, version)
+    terms = rule, max_rate_percent, adjustments, version, compute_relative_lengths(pay_rules)
+    return settle_totals(history[::-1], REVENUE_CENTS, *terms)
 
 
 def settle_months(*months, **options):

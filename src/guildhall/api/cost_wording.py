@@ -45,6 +45,10 @@ _WORDING = {
         "The size of your data is not verified",
         "Ask the operator to verify and record the size, which raises your quota.",
     ),
+    "sample_length": (
+        "The verified length of your samples, compared with the cooperative's default",
+        "Pay follows tokens. If your samples have become longer, ask the operator to verify them again.",
+    ),
     "small_dataset": ("Discount for having very few rows", "Add more distinct rows."),
     "wrong_labels": (
         "Discount for labels that do not fit their texts, or for text of random words",

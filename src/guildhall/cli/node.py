@@ -99,11 +99,14 @@ def show_data(
     list_left_out: Annotated[
         bool, typer.Option("--left-out", help="Read all files, and list each row that is left out.")
     ] = False,
+    count_tokens: Annotated[
+        bool, typer.Option("--count-tokens", help="Also estimate the mean number of tokens per sample.")
+    ] = False,
 ) -> None:
     """Show how far a node's files are indexed, and how they are used. Needs no connection."""
     config = load_config(config_file, AgentConfig)
     from guildhall.data.index import report
-    from guildhall.member.node_data import open_catalog, stream_left_out_rows
+    from guildhall.member.node_data import estimate_mean_token_count, open_catalog, stream_left_out_rows
 
     if list_left_out:
         for line in stream_left_out_rows(config):
@@ -116,6 +119,8 @@ def show_data(
         *report.list_problems(catalog),
         sep="\n",
     )
+    if count_tokens:
+        print(f"mean tokens per sample: {estimate_mean_token_count(catalog):.0f}")
 
 
 @app.command("renew")

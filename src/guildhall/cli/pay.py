@@ -4,6 +4,7 @@ from typing import Annotated
 
 import rich
 import typer
+from msgspec import UNSET
 from msgspec.structs import replace
 from rich.table import Column, Table
 
@@ -31,7 +32,11 @@ def adopt_rules(client: Client, assignments: AssignmentsArgument = None) -> None
     """Adopt or change the pay rules from the next month on, for example: max_rate_percent=200."""
     info = _fill_settlement_rules(client.get_pay_rules())
     rules = info.scheduled or info.current or PayRules(settlement_rule="smoothed")
-    rules = apply_assignments(rules, assignments or [])
+    rules = apply_assignments(
+        replace(rules, mean_token_counts=rules.mean_token_counts or {}), assignments or []
+    )
+    # Clients of release 0.4.0 refuse rules with this key.
+    rules = replace(rules, mean_token_counts=rules.mean_token_counts or UNSET)
     _print_rules(client.schedule_pay_rules(rules, info.version))
 
 

@@ -77,11 +77,13 @@ def apply_assignments(policy: Policy, assignments: list[str]) -> Policy:
             )
         fields[name] = value
     try:
-        return msgspec.convert(fields, type(policy), strict=False)
+        set_fields = {name: value for name, value in fields.items() if value is not msgspec.UNSET}
+        return msgspec.convert(set_fields, type(policy), strict=False)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"{' '.join(assignments)} is invalid: {error}") from error
 
 
 def print_fields(policy: msgspec.Struct) -> None:
     for name, value in msgspec.structs.asdict(policy).items():
-        print(f"{name}={value if isinstance(value, str) else msgspec.json.encode(value).decode()}")
+        if value is not msgspec.UNSET:
+            print(f"{name}={value if isinstance(value, str) else msgspec.json.encode(value).decode()}")

@@ -8,7 +8,6 @@ import os
 import zlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,7 +16,7 @@ from guildhall.accounting.control.quotas import DIGEST_SEPARATOR
 from guildhall.accounting.records import compute_sha256
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.documents import Document, Sample
-from guildhall.data.examples import ExampleParser, create_batch, needs_task_name
+from guildhall.data.examples import ExampleParser, create_batch
 from guildhall.data.formats import read_content
 from guildhall.data.index.blocks import (
     decode_copied_block,
@@ -106,13 +105,7 @@ class FileDataset:
     def _is_ambiguous(self, segment: Segment, passage: Document) -> bool:
         """Log a warning for the first such passage of each file."""
         spec, state = self._catalog.spec, self._files[segment.file_index]
-        is_ambiguous = passage.may_have_target or passage.lacks_default_label
-        # Blocks that an earlier release copied lack may_have_target.
-        if segment.is_copied and segment.reader_version < 4 and passage.task_index == spec.text_task_index:
-            is_ambiguous |= (
-                needs_task_name(spec, state.layout) and cast(FileLayout, state.layout).format != "json"
-            )
-        if is_ambiguous and state.path not in self._reported_paths:
+        if passage.may_have_target and state.path not in self._reported_paths:
             self._reported_paths.add(state.path)
             logger.warning(
                 "%s: rows that name no task are omitted, because they could belong to a task that the "
@@ -120,7 +113,7 @@ class FileDataset:
                 os.fsdecode(state.path),
                 spec.tasks[passage.task_index].name,
             )
-        return is_ambiguous
+        return passage.may_have_target
 
     def _read_sample(self, index: int, is_omitted: Callable[[Segment, Document], bool]) -> Sample | None:
         if not 0 <= index < self.sample_count:

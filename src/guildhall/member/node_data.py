@@ -10,6 +10,8 @@ import weakref
 from collections.abc import Iterator
 from pathlib import Path
 
+import numpy as np
+
 from guildhall.accounting.control.quotas import DIGEST_SEPARATOR
 from guildhall.config import AgentConfig, FileSource
 from guildhall.data.examples import Document, stream_documents
@@ -18,12 +20,15 @@ from guildhall.data.index.catalog import INDEX_PREFIX, TEMPORARY_INDEX_PREFIX, C
 from guildhall.data.index.changes import DatasetChangedError
 from guildhall.data.index.indexer import Indexer
 from guildhall.data.index.relocation import relocate_files
-from guildhall.data.index.report import create_progress_reporter
+from guildhall.data.index.report import create_progress_reporter, require_samples
+from guildhall.data.kinds import group_rows
 from guildhall.data.paths import list_data_files
 from guildhall.data.sources import Dataset, open_dataset
 from guildhall.data.version_1_index import Version1Dataset, write_version_1_indexes
 from guildhall.errors import GuildhallError, InvalidInputError, PermissionDeniedError
 from guildhall.formats.indexes import CATALOG_FILE
+
+INSPECTED_SAMPLE_COUNT = 2000
 
 
 def open_catalog(config: AgentConfig) -> Catalog:
@@ -87,6 +92,18 @@ def stream_left_out_rows(config: AgentConfig) -> Iterator[str]:
             for each in stream_documents(path, config.model, source.dialect, reports_lost_targets=True)
             if not isinstance(each, Document)
         )
+
+
+def estimate_mean_token_count(catalog: Catalog) -> float:
+    """Count the tokens that the encoder reads in a visit. Raises InvalidInputError if nothing is indexed."""
+    require_samples(catalog)
+    size = min(catalog.sample_count, INSPECTED_SAMPLE_COUNT)
+    indexes = np.random.default_rng(0).choice(catalog.sample_count, size, replace=False)
+    batch = FileDataset(catalog, catalog.sample_count).read_batch(np.sort(indexes))
+    if not catalog.spec.has_task_heads:
+        return float(batch.lengths.mean())
+    readouts = (kind.create_readout(batch[rows], 0) for kind, rows in group_rows(catalog.spec, batch))
+    return sum(int(each.sequences.lengths.sum()) for each in readouts) / size
 
 
 def find_recorded_dataset(config: AgentConfig, sample_count: int, digest: str) -> Dataset | None:

@@ -18,7 +18,7 @@ from guildhall.orchestrator.assignment import Shards
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.noise_plans import plan_noise
 from guildhall.orchestrator.sends import Send
-from guildhall.orchestrator.step import Plan, PlannerState
+from guildhall.orchestrator.step import Plan, PlannerState, scale_by_length
 from guildhall.orchestrator.visit_limits import compute_size_limits
 from guildhall.scheduling.deadlines import compute_grace_fraction
 from guildhall.scheduling.planning import plan_step
@@ -135,7 +135,9 @@ class Planner:
             visit_seconds=estimate.estimate_visit_seconds(periods),
             round_trip_seconds=estimate.estimate_round_trip_seconds(),
             probe_counts=probe_counts,
-            visit_sizes=(quotas + probe_counts) * is_visited // periods,
+            visit_sizes=(scale_by_length(control, np.arange(member_count), quotas) + probe_counts)
+            * is_visited
+            // periods,
         )
 
 

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.control.events import Event
+from guildhall.accounting.control.pay_rules import LENGTH_SCALE, compute_relative_lengths
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepRecord
@@ -68,6 +69,18 @@ class Plan:
     # The probe samples that a node which sends shares evaluates within its visit.
     probe_counts: Integers
     visit_sizes: Integers
+
+
+def scale_by_length(control: ControlState, member_indexes: Integers, sample_counts: Integers) -> Integers:
+    """Return the samples of the default length that take as long. A scheduled length counts at once."""
+    lengths = np.full(len(control.members), LENGTH_SCALE)
+    schedule = control.scheduled_pay_rules
+    for member_id, length in compute_relative_lengths(
+        schedule.rules if schedule else control.pay_rules
+    ).items():
+        if member := control.members.get(member_id):
+            lengths[member.index] = length
+    return np.asarray(-(-sample_counts * lengths[member_indexes] // LENGTH_SCALE))
 
 
 @dataclass(frozen=True)
@@ -192,7 +205,9 @@ class PendingStep:
     def _count_processed_samples(self, entries: Entries) -> Integers:
         """A node that sends shares also evaluates its member's probes within the visit."""
         indexes = entries["member_index"]
-        counts = self.plan.quotas[indexes] - entries["excluded_count"]
+        counts = scale_by_length(
+            self._pin.control, indexes, self.plan.quotas[indexes] - entries["excluded_count"]
+        )
         # A late entry does not name its node.
         may_send_shares = (entries["is_protected"] > 0) | (entries["reason"] == Reason.LATE)
         return np.asarray(counts + self.plan.probe_counts[indexes] * (may_send_shares & (counts > 0)))

@@ -104,7 +104,7 @@ class CreditAuditor:
         if month.month in self.settlements:
             raise IntegrityError(f"month={month.month} has a second settlement")
         _verify_adjustments(settlement)
-        # A credit export has no events. In a whole export, PayAuditor verifies the rule and max_rate_percent.
+        # A credit export has no events. In a whole export, PayAuditor verifies the terms of the pay rules.
         expected = settle_totals(
             [totals for totals in history if totals.month <= month.month],
             settlement.revenue_cents,
@@ -112,6 +112,7 @@ class CreditAuditor:
             settlement.max_rate_percent,
             settlement.adjustments,
             min(max(1, settlement.rule_version), RULE_VERSION),
+            settlement.relative_lengths or None,
         )
         for name in Settlement.__struct_fields__:
             if getattr(settlement, name) != getattr(expected, name):

@@ -3,10 +3,12 @@
 from collections.abc import Iterable, Sequence
 
 import numpy as np
+from msgspec import UNSET
 
 from guildhall.accounting.audit.legacy_discounts import LegacyDiscounts
 from guildhall.accounting.control.events import PayRulesAdopted
 from guildhall.accounting.control.months import Month, get_month_of_step
+from guildhall.accounting.control.pay_rules import compute_relative_lengths
 from guildhall.accounting.control.quotas import QUOTA_CHANGES, allocate_batch
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, create_entries
@@ -100,12 +102,15 @@ class PayAuditor:
                 raise IntegrityError(f"{step=} of {month=} adopts the pay rules of {first_month=}")
         for settlement in settlements:
             rules = self._rules[max(step for step in self._rules if step < settlement.end_step)]
-            expected = rules.max_rate_percent if rules else None
-            if settlement.max_rate_percent != expected:
-                raise IntegrityError(
-                    f"the settlement of month={settlement.month} has "
-                    f"max_rate_percent={settlement.max_rate_percent}; expected {expected}"
-                )
+            terms = {
+                "max_rate_percent": rules.max_rate_percent if rules else None,
+                "relative_lengths": compute_relative_lengths(rules) or UNSET,
+            }
+            for name, expected in terms.items():
+                if (actual := getattr(settlement, name)) != expected:
+                    raise IntegrityError(
+                        f"the settlement of month={settlement.month} has {name}={actual}; expected {expected}"
+                    )
             if (
                 version := settlement.rule_version
             ) < RULE_VERSION and settlement.settlement_rule == "smoothed":

@@ -1,12 +1,20 @@
 """The limits on what a member can earn. They change only with a new month; see journal/pay-limits.md."""
 
+from collections.abc import Container
 from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
+from guildhall.accounting.manifest import Identifier, ModelSpec
+from guildhall.errors import InvalidInputError
+
 # See accounting.pay.valuation. Releases before 0.3.0 have only "monthly".
 SettlementRule = Literal["monthly", "smoothed"]
+TokenCount = Annotated[int, Meta(ge=1, le=1 << 20)]
+
+# The relative length of a sample with default_token_count tokens.
+LENGTH_SCALE = 1000
 
 
 class PayRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -23,6 +31,33 @@ class PayRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     max_rate_percent: Annotated[int, Meta(ge=100, le=10**9)] = 120
     # If omitted, the rule in force stays. A new cooperative starts with "smoothed".
     settlement_rule: SettlementRule | UnsetType = UNSET
+    # By member_id, the mean tokens per sample that the operator has verified. The smoothed rule then pays for
+    # tokens instead of samples, and a visit may take that much longer. See journal/token-pay.md.
+    mean_token_counts: dict[Identifier, TokenCount] | UnsetType = UNSET
+    # The mean of every other member.
+    default_token_count: TokenCount | UnsetType = UNSET
+
+    def __post_init__(self) -> None:
+        if self.mean_token_counts and not self.default_token_count:
+            raise ValueError("mean_token_counts requires default_token_count, the mean of the other members")
+
+    def validate_token_counts(self, model: ModelSpec, member_ids: Container[str]) -> None:
+        counts = self.mean_token_counts or {}
+        if unknown_ids := [member_id for member_id in counts if member_id not in member_ids]:
+            raise InvalidInputError(f"mean_token_counts has unknown member_ids={unknown_ids}")
+        # An embedding pair has two sequences.
+        if (count := max(*counts.values(), self.default_token_count or 0, 0)) > 2 * model.sequence_length:
+            raise InvalidInputError(
+                f"no sample has a mean of {count} tokens, because sequence_length={model.sequence_length}"
+            )
 
     def fill_settlement_rule(self, default: SettlementRule | UnsetType) -> "PayRules":
         return replace(self, settlement_rule=default) if self.settlement_rule is UNSET else self
+
+
+def compute_relative_lengths(rules: PayRules | None) -> dict[str, int]:
+    """Return the verified lengths by member_id, rounded up. Every other member has LENGTH_SCALE."""
+    if not (rules and rules.mean_token_counts and rules.default_token_count):
+        return {}
+    counts = sorted(rules.mean_token_counts.items())
+    return {member_id: -(-LENGTH_SCALE * count // rules.default_token_count) for member_id, count in counts}

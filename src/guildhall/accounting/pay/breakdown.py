@@ -16,6 +16,7 @@ from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
 
 NOT_ENROLLED = LossCause("absence", "not_enrolled")
 MEMORIZED_ROWS = LossCause("discount", "memorized_rows")
+SAMPLE_LENGTH = LossCause("quota", "sample_length")
 SCORE = LossCause("score", "score")
 RATE_LIMIT = LossCause("rate_limit", "rate_limit")
 ADJUSTMENT = LossCause("adjustment", "adjustment")
@@ -64,7 +65,9 @@ def compute_costs(
         value, novelty = month.values.get(member_id, 0), month.novelty_factors.get(member_id, 1)
         full_weight += factor * sample_value * full_count
         weights[MEMORIZED_ROWS] += factor * sample_value * applied_count * (1 - novelty)
-        weights[SCORE] += factor * (int(sample_value * applied_count * novelty) - value)
+        novel_value, length = sample_value * applied_count * novelty, month.length_factors.get(member_id, 1)
+        weights[SAMPLE_LENGTH] += factor * novel_value * (1 - length)
+        weights[SCORE] += factor * (int(novel_value * length) - value)
         weights[RATE_LIMIT] += factor * (value - month.limited_values.get(member_id, 0))
     weights[ADJUSTMENT] += compute_weight(months, member_id) - settlement.weights.get(member_id, 0)
     enrollment_price = (settlement.revenue_cents - settlement.unallocated_cents) / (total_enrollment or 1)

@@ -33,6 +33,8 @@ class MonthValues:
     paid_fraction: Fraction = Fraction(0)
     # Whether the values count each sample with its step's weight.
     is_weighted: bool = False
+    # Both kinds of value include this factor for the verified length of the samples. The default is 1.
+    length_factors: Mapping[str, Fraction] = field(default_factory=dict)
 
 
 def compute_weight(months: Sequence[MonthValues], member_id: str, is_limited: bool = True) -> int:

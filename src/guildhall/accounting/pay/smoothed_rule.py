@@ -1,12 +1,13 @@
 """The smoothed rule. Every quantity is continuous in the weighted totals, so a few steps change little.
 
-docs/settlement-formulas.md defines it, and journal/continuous-settlement.md has the measurements.
+journal/continuous-settlement.md defines it, and has the measurements.
 """
 
 import math
 from collections.abc import Mapping, Sequence
 from fractions import Fraction
 
+from guildhall.accounting.control.pay_rules import LENGTH_SCALE
 from guildhall.accounting.pay.month_totals import MonthTotals
 from guildhall.accounting.pay.month_values import MonthValues, Rational, value_rate
 from guildhall.accounting.pay.weighted_totals import FULL_STEP_WEIGHT, MemberTotals
@@ -32,7 +33,9 @@ def is_history_complete(months: Sequence[MonthTotals]) -> bool:
     return sum(map(_compute_month_size, months)) >= MAX_MULTIPLIER
 
 
-def value_months(months: Sequence[MonthTotals], max_rate_percent: int | None) -> list[MonthValues]:
+def value_months(
+    months: Sequence[MonthTotals], max_rate_percent: int | None, relative_lengths: Mapping[str, int]
+) -> list[MonthValues]:
     """A member receives its value per unit of enrollment in months, for its enrollment in the paid period.
 
     So neither the months before its admission nor a change of the batch size dilute its pay.
@@ -67,8 +70,11 @@ def value_months(months: Sequence[MonthTotals], max_rate_percent: int | None) ->
         for member_id in months[0].members
         if (enrollment := sum_enrollment(member_id, counted_coefficients))
     }
+    lengths = {key: Fraction(length, LENGTH_SCALE) for key, length in relative_lengths.items()}
     return [
-        _value_month(totals, max_rate_percent, {key: each * ratio for key, ratio in ratios.items()}, fraction)
+        _value_month(
+            totals, max_rate_percent, lengths, {key: each * ratio for key, ratio in ratios.items()}, fraction
+        )
         for totals, each, fraction in zip(months, multipliers, paid_fractions, strict=True)
     ]
 
@@ -85,6 +91,7 @@ def _compute_month_size(totals: MonthTotals) -> Fraction:
 def _value_month(
     totals: MonthTotals,
     max_rate_percent: int | None,
+    length_factors: Mapping[str, Fraction],
     factors: Mapping[str, Fraction],
     paid_fraction: Fraction,
 ) -> MonthValues:
@@ -98,8 +105,12 @@ def _value_month(
         for key, each in members.items()
     }
     rates = {key: mean_rate + PRECISION * each.excess_score // divisors[key] for key, each in members.items()}
-    median_rate = _compute_band_mean(rates, votes)
     noises = {key: _estimate_noise(each, divisors[key]) for key, each in members.items()}
+    # Rates are per token, so a length that the scores do not support earns little while the model learns.
+    for key in length_factors.keys() & members.keys():
+        rates[key] //= length_factors[key]
+        noises[key] //= length_factors[key]
+    median_rate = _compute_band_mean(rates, votes)
     deviation = max(_compute_median_deviation(rates, median_rate, votes), _compute_band_mean(noises, votes))
     novelty_factors = _compute_novelty_factors(members, votes)
     values, limited_values = {}, {}
@@ -118,10 +129,19 @@ def _value_month(
         if max_rate_percent:
             # Vetoed samples count, because a rule that withholds a member's worst updates raises its rate.
             limited_percent = min(percent, (member.applied + member.vetoed) * max_rate_percent)
-        values[member_id] = novelty_factors[member_id] * percent // 100
-        limited_values[member_id] = novelty_factors[member_id] * limited_percent // 100
+        factor = novelty_factors[member_id] * length_factors.get(member_id, 1)
+        values[member_id] = factor * percent // 100
+        limited_values[member_id] = factor * limited_percent // 100
     return MonthValues(
-        totals, Fraction(1), values, limited_values, factors, novelty_factors, paid_fraction, is_weighted=True
+        totals,
+        Fraction(1),
+        values,
+        limited_values,
+        factors,
+        novelty_factors,
+        paid_fraction,
+        is_weighted=True,
+        length_factors=length_factors,
     )
 
 

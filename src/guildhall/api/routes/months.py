@@ -3,6 +3,7 @@
 import time
 from collections.abc import Iterable
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from guildhall import schemas
@@ -182,5 +183,6 @@ def _select_visible_amounts(context: RequestContext, settlement: Settlement) -> 
         weights=select_rows(settlement.weights),
         excess_scores=select_rows(settlement.excess_scores),
         net_scores=select_rows(settlement.net_scores),
+        relative_lengths=select_rows(settlement.relative_lengths or {}) or UNSET,
         adjustments=tuple(_select_visible_adjustments(context, settlement.adjustments)),
     )

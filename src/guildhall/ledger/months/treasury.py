@@ -388,6 +388,7 @@ class Treasury:
             history.max_rate_percent,
             adjustments,
             rule_version,
+            history.relative_lengths,
         )
 
     async def _store_settlement(

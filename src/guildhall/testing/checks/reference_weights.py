@@ -1,4 +1,4 @@
-"""The weights of docs/settlement-formulas.md, computed from entries without the product's accounting code."""
+"""The weights of journal/continuous-settlement.md, from entries and without the product's accounting code."""
 
 import math
 import statistics
@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from fractions import Fraction
 from typing import NamedTuple
 
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.pay.settlement import Settlement
 
@@ -36,12 +37,20 @@ def compute_reference_weights(
     months: Sequence[Sequence[ReferenceStep]],
     rule: str,
     max_rate_percent: int | None,
+    pay_rules: PayRules | None = None,
 ) -> dict[str, int]:
-    """months are all months up to that of settlement, in order. Only its adjustments are read."""
+    """months are all months up to that of settlement, in order.
+
+    Only the adjustments of settlement are read, and only the token counts of pay_rules.
+    """
+    lengths = dict.fromkeys(member_ids, Fraction(1))
+    if pay_rules and pay_rules.default_token_count:
+        for key, count in (pay_rules.mean_token_counts or {}).items():
+            lengths[key] = Fraction(math.ceil(Fraction(1000 * count, pay_rules.default_token_count)), 1000)
     weights = (
         _weigh_by_month(member_ids, months[-1], max_rate_percent)
         if rule == "monthly"
-        else _weigh_smoothly([_sum_steps(member_ids, steps) for steps in months], max_rate_percent)
+        else _weigh_smoothly([_sum_steps(member_ids, steps) for steps in months], max_rate_percent, lengths)
     )
     percentages = {each.member_id: 100 - each.discount_percent for each in settlement.adjustments}
     return {key: weight * percentages.get(key, 100) // 100 for key, weight in weights.items()}
@@ -108,7 +117,9 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Su
     return sums
 
 
-def _weigh_smoothly(months: Sequence[_Sums], max_rate_percent: int | None) -> dict[str, int]:
+def _weigh_smoothly(
+    months: Sequence[_Sums], max_rate_percent: int | None, lengths: Mapping[str, Fraction]
+) -> dict[str, int]:
     months = [month for month in months if month.applied]
     values, enrollment, paid_enrollment = (dict[str, Fraction]() for _ in range(3))
     age, later_weight = Fraction(0), 0
@@ -119,7 +130,7 @@ def _weigh_smoothly(months: Sequence[_Sums], max_rate_percent: int | None) -> di
         latest_quota = Fraction(months[-1].total["quota"], months[-1].total["weight"])
         paid_weight = min(weight, max(0, 100_000 - later_weight)) if later_weight else weight
         for sums, terms, coefficient in (
-            (values, _value_month(month, max_rate_percent), 3 - age),
+            (values, _value_month(month, max_rate_percent, lengths), 3 - age),
             (enrollment, month.enrollment, 3 - age),
             (paid_enrollment, month.enrollment, paid_weight * latest_quota / month.total["quota"]),
         ):
@@ -132,18 +143,20 @@ def _weigh_smoothly(months: Sequence[_Sums], max_rate_percent: int | None) -> di
     return {key: math.ceil(value * paid_enrollment[key] / enrollment[key]) for key, value in values.items()}
 
 
-def _value_month(month: _Sums, max_rate_percent: int | None) -> dict[str, int]:
+def _value_month(
+    month: _Sums, max_rate_percent: int | None, lengths: Mapping[str, Fraction]
+) -> dict[str, int]:
     applied = month.applied
     mean_rate = 10**15 * month.total["score"] // applied.total()
     magnitude_rate = 10**15 * month.magnitude.total() // applied.total() or 1
     divisors = {key: max(applied[key], 10**15 * month.magnitude[key] // magnitude_rate) for key in applied}
-    rates = {key: mean_rate + 10**15 * month.score[key] // divisors[key] for key in applied}
+    rates = {key: (mean_rate + 10**15 * month.score[key] // divisors[key]) // lengths[key] for key in applied}
     median = _average_band(rates, applied, 40)
     deviations = {key: abs(rate - median) for key, rate in rates.items()}
     votes = {key: min(Fraction(applied[key]), Fraction(applied.total() - applied[key], 4)) for key in applied}
     spreads = {key: 10**15 * (month.spread[key] - abs(month.score[key])) // divisors[key] for key in applied}
     roots = {key: math.isqrt(1000 * max(1000, month.applied_weight[key])) for key in applied}
-    noises = {key: 3000 * spread // roots[key] for key, spread in spreads.items()}
+    noises = {key: 3000 * spread // roots[key] // lengths[key] for key, spread in spreads.items()}
     common_deviation = max(_average_band(deviations, votes, 40), _average_band(noises, applied, 40))
     norms = {key: 10**15 * month.norm[key] // applied[key] for key in applied}
     low_norm = _average_band(norms, applied, 10)
@@ -156,6 +169,7 @@ def _value_month(month: _Sums, max_rate_percent: int | None) -> dict[str, int]:
         value = max(Fraction(0), applied[key] * (1 + change if rate > median else 1 - change))
         if max_rate_percent:
             value = min(value, Fraction(max_rate_percent, 100) * (applied[key] + month.vetoed[key]))
+        value *= lengths[key]
         values[key] = math.floor(value * min(1, Fraction(5 * norms[key], low_norm) ** 2 if low_norm else 1))
     return values
 

@@ -140,6 +140,7 @@ def _allocate_revenue(ledger: ExportedLedger, settlement: Settlement) -> Counter
         months,
         _find_rule(ledger, settlement),
         rules.max_rate_percent if rules else None,
+        rules,
     )
     weights = {member_id: weight for member_id, weight in weights.items() if weight}
     total_weight = sum(weights.values())

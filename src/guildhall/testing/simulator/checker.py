@@ -148,6 +148,7 @@ class SafetyChecker:
             months,
             (rules and rules.settlement_rule) or "monthly",
             rules.max_rate_percent if rules else None,
+            rules,
         )
         total_weight = sum(weights.values())
         paid = sum(settlement.amounts.values()), settlement.unallocated_cents
