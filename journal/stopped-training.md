@@ -24,8 +24,27 @@ The ledger does not know a member's tasks, and a protected node hides them. Two 
 The first test is kept. The second was the wrong guess, and was committed with a limit of 1.5 before it was measured: a task without data
 mostly stays where it was, while tasks with data overfit. It found no lost task, and healthy ones came close to the limit.
 
-A task is also reported when every member that still trains excludes it, which needs no losses. A learned task whose only members stop is
-not reported, but those members are. Naming it would need nodes to disclose their tasks.
+The untrained loss of a task with its own head depends on its samples, such as on their number of tags. It was first replaced by an upper bound, which no
+loss reaches, so these kinds were never reported. The held-out pass now also computes the loss of a new head that ignores the text, and the record stores it.
+The first measured loss would not do: a pretrained model starts far below it, and after a model change the first loss is a trained one.
+
+A task is also reported when every member that still trains excludes it, which needs no losses.
+
+### A learned task that loses its data
+
+A worker sees the tasks of a consenting node's samples. Each record therefore lists the tasks that no applied update can have had, and 100 such steps in a row report the task.
+A protected update counts for every task that its profile does not exclude.
+
+For protected members, the weights were tried instead: without data, a task's own head should move by the noise alone. In `examples/three_professions`, with 11 protected members,
+all four members with tags chose `deny_all` at step 233. The table has the range of the mean squared change per element and step, over windows of 40 steps and in units of the squared learning rate.
+
+| Head | Steps 1 to 200 | Steps 241 to 560 |
+| --- | --- | --- |
+| Tagging, 455 parameters, loses its data | 2.35 to 2.46 | 2.30 to 2.36 |
+| Embedding, 64 parameters, keeps its data | 2.34 to 2.40 | 2.29 to 2.44 |
+| Language model, 4,288 parameters, keeps its data | 2.38 to 2.49 | 2.37 to 2.40 |
+
+The noise hides the difference, so this was dropped. A sum of task counts through the custodian would work, but its differences would show each protected member's tasks. That case stays a known issue.
 
 ## The preflight
 

@@ -36,7 +36,7 @@ class Run:
         self.control = self.committed_control = replace(control, manifest=manifest, skills=skills)
         self.progress, self.version, self._pending_events = Progress(), 0, []
         self.available_indexes, self.entries = set(), GENESIS.entries
-        self.untrained_losses = ()
+        self.untrained_losses = self.unsupplied_tasks = ()
 
     @property
     def pause_reason(self):
@@ -62,6 +62,7 @@ class Run:
                 events=tuple(self._pending_events),
                 task_losses=losses,
                 untrained_losses=self.untrained_losses if is_due else (),
+                unsupplied_tasks=self.unsupplied_tasks,
                 entries=self.entries,
             )
             self.progress = advance_progress(self.progress, self.committed_control, self.control, record)

@@ -92,3 +92,12 @@ def test_task_is_stopped_once_every_training_member_excludes_it():
         run.train_until(version, compute_learned_loss, compute_learned_loss)
         results.append(list_stopped_tasks(run.progress, run.control, run.version))
     assert results == [(), ("second",)]
+
+
+def test_learned_task_is_stopped_from_100_steps_without_its_samples_until_the_next_one():
+    run, results = Run(), []
+    for version, unsupplied_tasks in (60, ()), (100, (0, 1)), (159, (0,)), (160, (0,)), (161, ()):
+        run.unsupplied_tasks = unsupplied_tasks
+        run.train_until(version, compute_learned_loss, compute_learned_loss)
+        results.append(list_stopped_tasks(run.progress, run.control, run.version))
+    assert results == [(), (), (), ("first",), ()]

@@ -31,8 +31,9 @@ def test_modified_older_node_cannot_claim_anothers_rows_for_its_own_files():
     assert count_distinct_samples(control.list_enrolled_members())[2] == 600
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger does not know a member's tasks")
-def test_learned_task_is_reported_when_its_only_member_stops():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a protected node hides its tasks")
+def test_learned_task_is_reported_when_its_only_member_stops_while_a_protected_one_trains():
+    """The protected update may have samples of any task, so no record has unsupplied_tasks."""
     run = Run()
     curves = lambda version: compute_learned_loss(min(version, 60)), compute_learned_loss
     run.train_until(60, *curves)

@@ -80,6 +80,8 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     # Likewise, but empty before format version 5.
     task_metrics: tuple[float | None, ...] = ()
     untrained_losses: tuple[float, ...] = ()
+    # The indexes of the tasks of which no applied update can have had samples. Empty before format version 5.
+    unsupplied_tasks: tuple[int, ...] = ()
     workers: tuple[str, ...]
     # The distinct backends with which those workers started.
     backends: tuple[str, ...] = ()

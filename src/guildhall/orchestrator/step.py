@@ -235,6 +235,7 @@ class PendingStep:
             item for message in self._scores.values() for item in message.half_differences.items()
         )
         loss = next((result.held_out_loss for result in self._host_results if result.held_out_loss), None)
+        supplied_tasks = {index for update in self._updates.values() for index in update.supplied_tasks}
         record = StepRecord(
             step=self.key.step,
             parent_hash="",
@@ -261,6 +262,7 @@ class PendingStep:
             untrained_losses=loss.untrained_losses if loss else (),
             weights_sha256=self._host_results[0].weights_sha256,
             checkpoint_sha256=None,
+            unsupplied_tasks=tuple(sorted(set(range(len(control.manifest.model.tasks))) - supplied_tasks)),
             workers=tuple(self._shards),
             backends=self._backends,
             supplementary_noise=tuple(

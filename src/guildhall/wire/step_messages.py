@@ -249,6 +249,8 @@ class ShardUpdate(Message, frozen=True):
     pong_delay_seconds: float = 0.0
     # The visited nodes that have answered a ping within NEAR_PING_SECONDS in that time.
     near_node_indexes: tuple[int, ...] = ()
+    # The indexes of the tasks of which an applied update has samples, or may have if it is protected.
+    supplied_tasks: tuple[int, ...] = ()
 
 
 class HostResult(Struct, frozen=True):

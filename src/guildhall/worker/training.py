@@ -277,6 +277,7 @@ class EpochTrainer:
             ),
             cpu_seconds=self._reported_cpu_seconds - previous_cpu_seconds,
             supplementary_noise=updates.supplements,
+            supplied_tasks=updates.list_supplied_tasks(decisions),
             pong_delay_seconds=self._components.sessions.take_pong_delay(),
             near_node_indexes=tuple(
                 attempt.node.index

@@ -40,6 +40,8 @@ class Progress(Struct, frozen=True, kw_only=True):
     # Records change these from format versions 4 and 5 on.
     absences: Absences = {}
     veto_runs: Absences = {}
+    # Like absences, but by task index, for the runs of StepRecord.unsupplied_tasks.
+    task_absences: Absences = {}
     # Those of the latest measurement; see HeldOutLoss.
     untrained_losses: tuple[float, ...] = ()
 
@@ -116,7 +118,10 @@ def _record_absences(progress: Progress, record: StepRecord) -> Progress:
     veto_runs = (
         advance_veto_runs(progress.veto_runs, record.step, entries) if record.format_version >= 5 else {}
     )
-    return replace(progress, absences=absences, veto_runs=veto_runs)
+    task_absences = {
+        index: progress.task_absences.get(index, record.step) for index in record.unsupplied_tasks
+    }
+    return replace(progress, absences=absences, veto_runs=veto_runs, task_absences=task_absences)
 
 
 def _resume_training(progress: Progress, step: int) -> Progress:

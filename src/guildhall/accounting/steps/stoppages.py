@@ -14,9 +14,9 @@ def count_stopped_members(progress: Progress, model_version: int) -> int:
 
 
 def list_stopped_tasks(progress: Progress, control: ControlState, model_version: int) -> tuple[str, ...]:
-    """Return the names of the tasks that the model has never learned, or that no training member allows.
+    """Return the names of the tasks that were never learned, or that no training member allows or supplies.
 
-    The ledger does not know a member's tasks, and the losses do not show when a learned task loses its data.
+    A protected node hides its tasks, so it counts as a supplier of each one that it does not exclude.
     See journal/stopped-training.md. control is the one that the step before model_version pinned.
     """
     model, stopped_indexes = control.manifest.model, _list_stopped_indexes(progress, model_version)
@@ -26,6 +26,9 @@ def list_stopped_tasks(progress: Progress, control: ControlState, model_version:
             break
         if member.index not in stopped_indexes and DenyAll() not in member.profile.rules:
             names &= get_omitted_task_names(member.profile.rules)
+    names.update(
+        model.tasks[index].name for index in list_stopped_members(progress.task_absences, model_version)
+    )
     convergence, best = progress.convergence, progress.best
     if convergence and best and model_version - control.first_model_version >= MIN_PLATEAU_STEP_COUNT:
         untrained_losses = progress.untrained_losses or compute_untrained_losses(model)
