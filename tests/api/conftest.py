@@ -4,6 +4,13 @@ import pytest
 
 from tests.support.api import create_client, open_http
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_steps
+from tests.support.webhook_receiver import run_receiver
+
+
+@pytest.fixture
+def receiver():
+    with run_receiver() as receiver:
+        yield receiver
 
 
 @pytest.fixture(scope="module")

@@ -48,15 +48,21 @@ def run_command(cluster, monkeypatch, capsys):
     return run_main
 
 
-def test_operator_follows_the_administration_page(clients, replacements, tmp_path):
+def test_operator_follows_the_administration_page(clients, replacements, receiver, tmp_path):
     rows = [f"{example.text},{example.task},{example.label}" for example in create_examples("held-out", 40)]
     (tmp_path / "validation.csv").write_text("\r\n".join(["Text,Task,Label", *rows]), "utf-8-sig")
+    replacements["https://hooks.example.org/guildhall"] = f"{receiver.url} --allow-private-address"
     runner, operator = DocumentRunner("docs/administration.md", tmp_path, replacements), clients["operator"]
     runner.run_section("Connect")
     output = runner.run_section("Inspect the cluster")
     assert all(text in output for text in ("Leader: orchestrator-0", "Totals at", "member-000-node-0"))
     assert re.search("northern-clinic.*departed", runner.run_section("Admit and remove members"))
     assert (tmp_path / "northern-clinic.token").stat().st_mode & 0o777 == 0o600
+
+    assert "Events: " in runner.run_section("Notify a member")
+    receiver.secret = (tmp_path / "member-000.secret").read_text().strip()
+    wait_until(lambda: receiver.list_events("webhook.set"))
+    operator.remove_webhook("member-000")
 
     runner.run_section("Manage tokens")
     auditor_hashes = [token.token_sha256 for token in operator.list_tokens() if token.role == "auditor"]

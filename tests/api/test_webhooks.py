@@ -34,12 +34,6 @@ EVENT = WebhookEvent("evt_1", "webhook.set", 0, "test", "alder", {})
 
 
 @pytest.fixture
-def receiver():
-    with run_receiver() as receiver:
-        yield receiver
-
-
-@pytest.fixture
 def clock(monkeypatch):
     """Adding to offset advances the Unix time of the senders."""
     clock = SimpleNamespace(offset=0.0, time=lambda: time.time() + clock.offset, monotonic=time.monotonic)
