@@ -13,7 +13,7 @@ from guildhall.errors import (
 )
 from guildhall.ledger.replica.server import ReplicaServer
 from guildhall.ledger.replication import replica_group, replica_transfer
-from guildhall.ledger.replication.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_client import MAX_STEP_BACKLOG_LENGTH, ReplicaClient
 from guildhall.ledger.replication.replica_messages import GetBalances, GetBlob
 from guildhall.transport import connection
 from tests.support.replica_chain import Chain
@@ -94,7 +94,7 @@ def test_unresponsive_replica_blocks_neither_writes_nor_reads(tmp_path, monkeypa
             weights = await replicas.client.get_weights(replicas.head, replicas.head.model_version)
             assert weights == replicas.chain.payloads[-1].weights
             writes = [task for task in asyncio.all_tasks() if task.get_coro().__name__ == "_write_to_replica"]
-            assert len(writes) == replica_group.MAX_BACKLOG_LENGTH
+            assert len(writes) == MAX_STEP_BACKLOG_LENGTH
             gates.pop(name).set()
             await replicas.wait_until_identical()
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -11,7 +12,7 @@ from guildhall.accounting.records import Head, decode_record
 from guildhall.errors import ExpiredError, GuildhallError, NotFoundError, UnavailableError
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.record_copies import fetch_verified_records
-from guildhall.ledger.replica.writer import Writer
+from guildhall.ledger.replica.writer import MAX_STORE_INTERVAL_SECONDS, Writer
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.layout import BlobKind, get_segment_versions
 from guildhall.ledger.store.state import advance_state
@@ -20,6 +21,8 @@ Key = TypeVar("Key", int, str)
 
 # Overlaps the peers' round trips with local fsync calls.
 CONCURRENT_BLOB_COPIES = 4
+# While the writer is overloaded, the pause after such copies is this multiple of their duration.
+OVERLOAD_IDLE_RATIO = 4
 
 logger = logging.getLogger(__name__)
 
@@ -171,13 +174,20 @@ class Repairer:
             blobs = [blob for blob in blobs if self._history.core.get_state(blob[0])]
         errors: list[BaseException] = []
         for offset in range(0, len(blobs), CONCURRENT_BLOB_COPIES):
+            start_time = time.monotonic()
             copies = [self._copy_blob(*blob) for blob in blobs[offset : offset + CONCURRENT_BLOB_COPIES]]
             errors += filter(None, await asyncio.gather(*copies, return_exceptions=True))
             # One blob that no peer holds must not block the others, but unreachable peers end the attempt.
             if len(errors) > 2 * CONCURRENT_BLOB_COPIES:
                 break
+            await self._yield_to_writes(time.monotonic() - start_time)
         if errors:
             raise errors[0]
+
+    async def _yield_to_writes(self, copy_seconds: float) -> None:
+        end_time = time.monotonic() + OVERLOAD_IDLE_RATIO * copy_seconds
+        while self._writer.is_overloaded and (remaining_seconds := end_time - time.monotonic()) > 0:
+            await asyncio.sleep(min(remaining_seconds, MAX_STORE_INTERVAL_SECONDS))
 
     def _list_needed_blobs(self, segment_index: int) -> list[tuple[int, BlobKind]]:
         """Return the segment's missing and damaged blobs, newest first. Queues its other missing files."""

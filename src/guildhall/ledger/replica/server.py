@@ -296,6 +296,12 @@ class ReplicaServer:
         self._adopt_etcd_head(head)
 
     async def _follow_head(self) -> None:
+        if not self._writer.is_receiving_steps:
+            await self._catch_up()
+        self._catch_up_failure = None
+        await self._writer.write_due_snapshots()
+
+    async def _catch_up(self) -> None:
         if self._has_unknown_request_head:
             await self._poll_head()
         if self._latest_head is None:
@@ -310,8 +316,6 @@ class ReplicaServer:
                 f"{self._config.name} lacks committed steps and cannot copy them: {error}"
             )
             raise
-        self._catch_up_failure = None
-        await self._writer.write_due_snapshots()
 
     async def _index_next_segment(self) -> None:
         segment_index = find_unindexed_segment(self._history)

@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
@@ -15,9 +16,17 @@ from guildhall.ledger.replica.record_copies import fetch_verified_records
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.replication.replica_messages import StorePayloads
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, BlobKind, get_segment_index
+from guildhall.ledger.store.salvage import assemble_chain
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
+
+# After this time without a write of steps, the replica copies missing records by itself.
+MAX_STORE_INTERVAL_SECONDS = 1.0
+# A write's transfer and commit take about twice as long as store_payloads, and the next write waits for all.
+MAX_UTILIZATION = 1 / 3
+# The weight of the latest write.
+UTILIZATION_SMOOTHING = 0.3
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +42,22 @@ class Writer:
         # Keeps requests in arrival order while one of them waits for a peer.
         self._store_lock = asyncio.Lock()
         self._catch_up_lock = asyncio.Lock()
+        # When the last call of store_payloads ended, or None unless it succeeded.
+        self._store_time: float | None = None
+        # The recent share of the time in store_payloads.
+        self._utilization = 0.0
+
+    @property
+    def is_receiving_steps(self) -> bool:
+        """Whether writes arrive and succeed. Each one brings the records that were skipped before it."""
+        return self._store_time is not None and (
+            self._store_lock.locked() or time.monotonic() - self._store_time < MAX_STORE_INTERVAL_SECONDS
+        )
+
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether other work of this process would lower the step rate, if a majority needs this replica."""
+        return self.is_receiving_steps and self._utilization > MAX_UTILIZATION
 
     def close(self) -> None:
         self._executor.shutdown(cancel_futures=True)
@@ -43,15 +68,17 @@ class Writer:
 
     async def store_payloads(self, request: StorePayloads) -> int:
         async with self._store_lock:
-            await self.catch_up(request.head)
+            start_time, store_time = time.monotonic(), None
             try:
-                return await self._store_once(request)
-            except MissingWeightsError as missing:
-                try:
-                    await self.copy_blob(request.head, missing.record, "weights")
-                except (ExpiredError, NotFoundError) as error:
-                    raise UnavailableError(f"{missing}: {error}") from error
-            return await self._store_once(request)
+                await self.catch_up(request.head, request.skipped_records)
+                incarnation = await self._store_with_parent_weights(request)
+                store_time = time.monotonic()
+                if self._store_time is not None:
+                    utilization = (store_time - start_time) / (store_time - self._store_time)
+                    self._utilization += UTILIZATION_SMOOTHING * (utilization - self._utilization)
+            finally:
+                self._store_time = store_time
+            return incarnation
 
     async def verify_history(self, head: Head) -> None:
         """Raise UnavailableError unless head continues the stored history. Writes nothing.
@@ -62,17 +89,18 @@ class Writer:
             if not await self._has_head(head) and not self.is_history_verified.is_set():
                 await self._verify_common_prefix(head)
 
-    async def catch_up(self, head: Head) -> None:
+    async def catch_up(self, head: Head, candidates: Sequence[bytes] = ()) -> None:
         """Copy the records that the core needs to continue from head; queue the rest for repair.
 
-        Includes the check of verify_history, before any write.
+        Includes the check of verify_history, before any write. If candidates has all of those records, no
+        peer is asked.
         """
         async with self._catch_up_lock:
             if await self._has_head(head):
                 return
             self._history.repairs.active_count += 1
             try:
-                await self._copy_missing_steps(head)
+                await self._copy_missing_steps(head, candidates)
             finally:
                 self._history.repairs.active_count -= 1
 
@@ -120,7 +148,7 @@ class Writer:
             "stop the replica and run `guildhall ledger replace`"
         )
 
-    async def _copy_missing_steps(self, head: Head) -> None:
+    async def _copy_missing_steps(self, head: Head, candidates: Sequence[bytes]) -> None:
         state = self._history.get_committed_state()
         snapshot_version = head.model_version - head.model_version % STEPS_PER_SEGMENT
         if state and state.model_version >= head.model_version:
@@ -128,12 +156,12 @@ class Writer:
                 return
             raise self._create_history_error(head)
         if state and snapshot_version - state.model_version <= STEPS_PER_SEGMENT:
-            parent_hash, records = await self._fetch_suffix(head, state.model_version)
+            parent_hash, records = await self._fetch_suffix(head, state.model_version, candidates)
             if parent_hash != state.head.hash:
                 raise self._create_history_error(head)
         else:
             await self._verify_common_prefix(head)
-            parent_hash, records = await self._fetch_suffix(head, snapshot_version)
+            parent_hash, records = await self._fetch_suffix(head, snapshot_version, candidates)
             await self._skip_to_snapshot(head, snapshot_version, parent_hash)
         if records:
             try:
@@ -143,11 +171,17 @@ class Writer:
         # Only now, because repair_open_segments would discard the intact records after a damaged one.
         self.is_history_verified.set()
 
-    async def _fetch_suffix(self, head: Head, parent_version: int) -> tuple[str, list[bytes]]:
+    async def _fetch_suffix(
+        self, head: Head, parent_version: int, candidates: Sequence[bytes]
+    ) -> tuple[str, list[bytes]]:
         """Return the hash of parent_version on the chain of head, and the records from there to head."""
         if not (versions := range(parent_version + 1, head.model_version + 1)):
             return head.hash, []
-        records = await fetch_verified_records(self._history.store, self._peers, head, versions, head.hash)
+        states = map(self._core.get_state, range(versions[0], self._core.last_stored_version + 1))
+        candidates = [*candidates, *(state.encoded_record for state in states if state)]
+        records = assemble_chain(candidates, head.hash, len(versions)) or await fetch_verified_records(
+            self._history.store, self._peers, head, versions, head.hash
+        )
         return decode_record_header(records[0]).parent_hash, records
 
     async def _skip_to_snapshot(self, head: Head, snapshot_version: int, snapshot_hash: str) -> None:
@@ -168,6 +202,16 @@ class Writer:
         repairs.add_versions(first_version, core.last_stored_version)
         last_index = core.snapshot_version // STEPS_PER_SEGMENT
         repairs.damaged_segments.update(range(get_segment_index(first_version), last_index + 1))
+
+    async def _store_with_parent_weights(self, request: StorePayloads) -> int:
+        try:
+            return await self._store_once(request)
+        except MissingWeightsError as missing:
+            try:
+                await self.copy_blob(request.head, missing.record, "weights")
+            except (ExpiredError, NotFoundError) as error:
+                raise UnavailableError(f"{missing}: {error}") from error
+        return await self._store_once(request)
 
     async def _store_once(self, request: StorePayloads) -> int:
         return await self._run_on_thread(

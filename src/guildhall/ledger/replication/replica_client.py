@@ -5,7 +5,7 @@ NotFoundError beyond it, and UnavailableError when no reachable replica holds it
 """
 
 import asyncio
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from types import NoneType
 from typing import Self, cast
 
@@ -25,12 +25,13 @@ from guildhall.errors import NotFoundError, UnavailableError
 from guildhall.ledger.replication import replica_messages as messages
 from guildhall.ledger.replication.replica_group import ReplicaGroup
 from guildhall.ledger.replication.replica_messages import ReplicaStatus
+from guildhall.ledger.replication.skipped_steps import SkippedSteps, create_requests
 from guildhall.ledger.store.layout import BlobKind
 from guildhall.ledger.store.state import LedgerState, decode_snapshot
 from guildhall.ledger.store.totals import StoredTotals
 
-# A larger group is sent as several requests, each with at least one payload.
-MAX_STORE_REQUEST_BYTES = 32 << 20
+# A lagging replica has one running write of steps and the latest one, so it is current when it is needed.
+MAX_STEP_BACKLOG_LENGTH = 2
 
 
 class ReplicaClient:
@@ -39,6 +40,7 @@ class ReplicaClient:
     ) -> None:
         self.tracker = tracker or ConfigurationTracker(topology)
         self._group = ReplicaGroup(topology, tls, self.tracker)
+        self._skipped_steps = SkippedSteps()
 
     async def __aenter__(self) -> Self:
         return self
@@ -58,8 +60,9 @@ class ReplicaClient:
         """
         # A replica that restarts between two requests is reported with its earlier incarnation, which the
         # commit transaction refuses.
-        requests = [messages.StorePayloads(epoch, head, group) for group in _split_payloads(payloads)]
-        return await self._group.write_to_majority(requests, int)
+        requests = create_requests(epoch, head, payloads)
+        adapt_requests = self._skipped_steps.add_write(epoch, head, payloads)
+        return await self._group.write_to_majority(requests, int, MAX_STEP_BACKLOG_LENGTH, adapt_requests)
 
     async def announce_head(self, head: Head) -> None:
         """Tell the replicas that head is committed, without waiting for them."""
@@ -166,15 +169,3 @@ class ReplicaClient:
         tasks = self._group.broadcast_request(messages.GetStatus(), ReplicaStatus)
         await self._group.wait_for_broadcast(tasks)
         return {name: task.exception() or task.result() for name, task in tasks.items()}
-
-
-def _split_payloads(payloads: Sequence[StepPayload]) -> Iterator[list[StepPayload]]:
-    group: list[StepPayload] = []
-    group_size = 0
-    for payload in payloads:
-        if group and group_size + payload.byte_count > MAX_STORE_REQUEST_BYTES:
-            yield group
-            group, group_size = [], 0
-        group.append(payload)
-        group_size += payload.byte_count
-    yield group

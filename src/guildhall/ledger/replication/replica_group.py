@@ -34,6 +34,7 @@ from guildhall.ledger.replication.replica_transfer import (
     receive_response,
     send_request,
 )
+from guildhall.ledger.replication.skipped_steps import RequestAdapter
 from guildhall.ledger.request_cost import add_cost
 from guildhall.system.task_set import TaskSet
 from guildhall.transport.hedging import Answer, HedgedRequest
@@ -122,7 +123,11 @@ class ReplicaGroup:
         await asyncio.wait(tasks.values())
 
     async def write_to_majority(
-        self, requests: Sequence[ReplicaRequest], response_type: type[T]
+        self,
+        requests: Sequence[ReplicaRequest],
+        response_type: type[T],
+        max_backlog_length: int = MAX_BACKLOG_LENGTH,
+        adapt_requests: RequestAdapter = lambda _: None,
     ) -> dict[str, T]:
         """Send requests in order to every replica, and return once a majority of the voters has them.
 
@@ -130,7 +135,9 @@ class ReplicaGroup:
         """
         encoded = [msgspec.msgpack.encode(request) for request in requests]
         pending = {
-            self._tasks.start_redundant_task(self._write_to_replica(name, encoded, response_type)): name
+            self._tasks.start_redundant_task(
+                self._write_to_replica(name, encoded, response_type, adapt_requests)
+            ): name
             for name in self._names
         }
         responses: dict[str, T] = {}
@@ -155,7 +162,7 @@ class ReplicaGroup:
                             task.cancel()
         finally:
             for task, name in pending.items():
-                self._add_to_backlog(name, task)
+                self._add_to_backlog(name, task, max_backlog_length)
         if not has_majority(responses):
             refusals = (error for error in errors.values() if not isinstance(error, UnavailableError))
             raise next(refusals, _combine_errors(f"fewer than {quorum_size} replicas acknowledged", errors))
@@ -220,8 +227,12 @@ class ReplicaGroup:
             if await read.wait_for_attempt(delay_seconds) or self._answer_times[name] == answer_time:
                 return
 
-    async def _write_to_replica(self, name: str, requests: Sequence[bytes], response_type: type[T]) -> T:
+    async def _write_to_replica(
+        self, name: str, requests: Sequence[bytes], response_type: type[T], adapt_requests: RequestAdapter
+    ) -> T:
         async with self._write_locks[name]:
+            if adapted := adapt_requests(name):
+                requests = [msgspec.msgpack.encode(request) for request in adapted]
             try:
                 responses = [
                     await self._call_replica(name, request, response_type, FRAGMENT_TIMEOUT_SECONDS)
@@ -247,9 +258,9 @@ class ReplicaGroup:
         """Only the first write can have started."""
         return [task for task in self._backlogs[name] if not task.done()]
 
-    def _add_to_backlog(self, name: str, task: asyncio.Task[Any]) -> None:
+    def _add_to_backlog(self, name: str, task: asyncio.Task[Any], max_length: int) -> None:
         backlog = self._backlogs[name] = [*self._list_backlog(name), task]
-        if len(backlog) > MAX_BACKLOG_LENGTH:
+        if len(backlog) > max_length:
             backlog.pop(1).cancel()
 
 

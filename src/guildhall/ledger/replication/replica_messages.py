@@ -22,6 +22,8 @@ class StorePayloads(BaseRequest, frozen=True):
     epoch: int
     head: Head
     payloads: list[StepPayload]
+    # Records up to head that the replica may lack. It uses them only if they link to head.
+    skipped_records: tuple[bytes, ...] = ()
 
 
 class AnnounceHead(BaseRequest, frozen=True):
