@@ -4,6 +4,8 @@ import functools
 from collections.abc import Callable
 from typing import NamedTuple
 
+from msgspec import Struct
+
 from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.control.state import ControlState, apply_events
 from guildhall.accounting.entries import Entries, decode_entries
@@ -13,6 +15,7 @@ from guildhall.errors import ExpiredError, NotFoundError, NotRestoredError, Unav
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.replica.core import ReplicaCore
 from guildhall.ledger.replica.repair_queue import RepairQueue
+from guildhall.ledger.store.cache_files import CacheFiles
 from guildhall.ledger.store.layout import (
     STEPS_PER_SEGMENT,
     BlobKind,
@@ -26,7 +29,7 @@ from guildhall.ledger.store.member_index import MemberIndex
 from guildhall.ledger.store.retention import Retention, is_loss_tolerated
 from guildhall.ledger.store.state import LedgerState, SnapshotSummary, advance_state
 from guildhall.ledger.store.step_store import Prefix, StepStore
-from guildhall.ledger.store.totals import advance_totals
+from guildhall.ledger.store.totals import StoredTotals, advance_totals
 
 # Only a sealed segment's record locations and snapshot summary are cached: 19 KB at 400 members. Its records
 # and its decoded snapshot would take 4 MB.
@@ -39,10 +42,19 @@ CACHED_TOTALS_COUNT = 8
 CACHED_MONTH_END_COUNT = 36
 # The later segments that one read may verify to link its segment to the head. Repair verifies all of them.
 MAX_LINKED_SEGMENTS_PER_READ = 64
+# The last hashes of the segments from 0 on, which an earlier process verified to be on one chain.
+SEGMENT_HASHES_FILE = "segment-hashes"
+MONTH_END_FILE = "month-end-{}"
 
 
 class _MonthEnd(NamedTuple):
     totals: Boundary
+    pay_rules: PayRules | None
+
+
+class _StoredMonthEnd(Struct, frozen=True):
+    record_hash: str
+    totals: StoredTotals
     pay_rules: PayRules | None
 
 
@@ -61,6 +73,7 @@ class History:
         self.core = core
         self.store = store
         self.member_index = MemberIndex(store.directory)
+        self.cache_files = CacheFiles(store.directory)
         self.repairs = RepairQueue()
         # None until update_retention has supplied the policy and the month ends.
         self.retention: Retention | None = None
@@ -70,6 +83,7 @@ class History:
         self._get_cached_step = functools.lru_cache(CACHED_STEP_COUNT)(self.decode_step)
         self._get_replayed_totals = functools.lru_cache(CACHED_TOTALS_COUNT)(self._replay_totals)
         self._month_ends: dict[int, _MonthEnd] = {}
+        self._stored_hashes = self.cache_files.read_value(SEGMENT_HASHES_FILE, list[str]) or []
         self.get_summary = functools.lru_cache(CACHED_SEGMENT_COUNT)(self.read_summary)
         self._get_locations = functools.lru_cache(CACHED_SEGMENT_COUNT)(
             lambda segment_index: locate_records(self.read_sealed_segment(segment_index))
@@ -128,11 +142,12 @@ class History:
         return apply_events(snapshot.control, (event for record in records for event in record.events))
 
     def get_totals(self, model_version: int) -> Boundary:
-        known = self.core.get_state(model_version) or self._month_ends.get(model_version)
+        known = self.core.get_state(model_version) or self._find_month_end(model_version)
         return known.totals if known else self._get_replayed_totals(model_version)
 
     def get_pay_rules(self, model_version: int) -> PayRules | None:
-        return (self._month_ends.get(model_version) or self.get_control(model_version)).pay_rules
+        month_end = None if self.core.get_state(model_version) else self._find_month_end(model_version)
+        return (month_end or self.get_control(model_version)).pay_rules
 
     def has_totals(self, model_version: int) -> bool:
         """Return whether get_totals and get_pay_rules answer from memory."""
@@ -146,8 +161,21 @@ class History:
         return max((each for each in missing_versions if each <= self.core.committed_version), default=None)
 
     def load_month_end(self, model_version: int) -> None:
-        month_end = _MonthEnd(self.get_totals(model_version), self.get_pay_rules(model_version))
-        self._month_ends = self._month_ends | {model_version: month_end}
+        if self._find_month_end(model_version):
+            return
+        totals, pay_rules = self.get_totals(model_version), self.get_pay_rules(model_version)
+        record_hash = compute_sha256(self.get_record(model_version))
+        stored = _StoredMonthEnd(record_hash, StoredTotals.from_boundary(totals), pay_rules)
+        self.cache_files.write_value(MONTH_END_FILE.format(model_version), stored)
+        self._month_ends = self._month_ends | {model_version: _MonthEnd(totals, pay_rules)}
+
+    def store_segment_hashes(self) -> None:
+        """Let the next process link old segments to the head without reading all later ones."""
+        hashes, segment_count = self.core.segment_hashes, self.core.snapshot_version // STEPS_PER_SEGMENT + 1
+        is_stored = self._stored_hashes[segment_count - 1 :] == [hashes.get(segment_count - 1)]
+        if not is_stored and all(index in hashes for index in range(segment_count)):
+            self._stored_hashes = [hashes[index] for index in range(segment_count)]
+            self.cache_files.write_value(SEGMENT_HASHES_FILE, self._stored_hashes)
 
     def get_record(self, model_version: int) -> bytes:
         """Return the encoded record that created model_version."""
@@ -192,6 +220,8 @@ class History:
     def find_last_hash(self, segment_index: int) -> str:
         """Return the hash of the sealed segment's last record, as the records after it determine it."""
         hashes = self.core.segment_hashes
+        if segment_index not in hashes:
+            self._adopt_stored_hashes()
         candidates = range(segment_index, segment_index + MAX_LINKED_SEGMENTS_PER_READ + 1)
         if (linked_index := next((index for index in candidates if index in hashes), None)) is None:
             raise UnavailableError(f"segment_index={segment_index} is not verified against the head yet")
@@ -226,6 +256,23 @@ class History:
     def decode_step(self, model_version: int) -> tuple[StepRecord, Entries]:
         record = self.decode_record(model_version)
         return record, decode_entries(record.entries)
+
+    def _adopt_stored_hashes(self) -> None:
+        """A hash determines all earlier records, so one that links to the head proves the earlier ones."""
+        hashes, stored_hashes = self.core.segment_hashes, self._stored_hashes
+        linked_indexes = (index for index, each in enumerate(stored_hashes) if hashes.get(index) == each)
+        for index in range(max(linked_indexes, default=0)):
+            hashes.setdefault(index, stored_hashes[index])
+
+    def _find_month_end(self, model_version: int) -> _MonthEnd | None:
+        if month_end := self._month_ends.get(model_version):
+            return month_end
+        stored = self.cache_files.read_value(MONTH_END_FILE.format(model_version), _StoredMonthEnd)
+        if stored is None or stored.record_hash != compute_sha256(self.get_record(model_version)):
+            return None
+        month_end = _MonthEnd(stored.totals.to_boundary(), stored.pay_rules)
+        self._month_ends = self._month_ends | {model_version: month_end}
+        return month_end
 
     def _is_loss_tolerated(self, model_version: int) -> bool:
         record = decode_record_header(self.get_record(model_version))

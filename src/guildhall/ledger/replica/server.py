@@ -119,7 +119,8 @@ class ReplicaServer:
                     (self._repairer.repair_segments, REPAIR_INTERVAL_SECONDS),
                     (self._repairer.repair_blobs, REPAIR_INTERVAL_SECONDS),
                     (self._index_next_segment, POLL_INTERVAL_SECONDS),
-                    (self._load_next_month_end, POLL_INTERVAL_SECONDS),
+                    (self._load_month_ends, REPAIR_INTERVAL_SECONDS),
+                    (self._store_segment_hashes, POLL_INTERVAL_SECONDS),
                     (self._apply_retention, POLL_INTERVAL_SECONDS),
                     (self._writer.repair_open_segments, SCRUB_INTERVAL_SECONDS),
                     (self._scrub_store, SCRUB_INTERVAL_SECONDS),
@@ -298,8 +299,9 @@ class ReplicaServer:
     async def _follow_head(self) -> None:
         if not self._writer.is_receiving_steps:
             await self._catch_up()
-        self._catch_up_failure = None
-        await self._writer.write_due_snapshots()
+        if self._writer.is_history_verified.is_set():
+            self._catch_up_failure = None
+            await self._writer.write_due_snapshots()
 
     async def _catch_up(self) -> None:
         if self._has_unknown_request_head:
@@ -322,9 +324,12 @@ class ReplicaServer:
         if segment_index is not None and self._capacity.get_limit_reason() is None:
             await self._reads.run_indexing(lambda: index_segment(self._history, segment_index))
 
-    async def _load_next_month_end(self) -> None:
-        if (version := self._history.find_unloaded_month_end()) is not None:
-            await self._reads.run_indexing(lambda: self._history.load_month_end(version))
+    async def _load_month_ends(self) -> None:
+        while (version := self._history.find_unloaded_month_end()) is not None:
+            await self._reads.run_indexing(functools.partial(self._history.load_month_end, version))
+
+    async def _store_segment_hashes(self) -> None:
+        await asyncio.to_thread(self._history.store_segment_hashes)
 
     async def _scrub_store(self) -> None:
         while self._history.retention is None:
@@ -353,7 +358,8 @@ class ReplicaServer:
 
     async def _measure_capacity(self) -> None:
         def measure_sizes() -> tuple[int, int]:
-            storage_bytes = self._store.measure_size() + self._history.member_index.measure_size()
+            parts = self._store, self._history.member_index, self._history.cache_files
+            storage_bytes = sum(part.measure_size() for part in parts)
             return storage_bytes, shutil.disk_usage(self._config.data_directory).free
 
         storage_bytes, free_bytes = await asyncio.to_thread(measure_sizes)
