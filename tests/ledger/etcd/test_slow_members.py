@@ -8,8 +8,9 @@ from unittest.mock import AsyncMock
 import pytest
 
 from guildhall.ledger.etcd.client.gateway import Gateway, MemberStatus, ResponseHeader, get_client_url
+from guildhall.ledger.etcd.client.local_reads import LocalReadClient
 from guildhall.ledger.etcd.client.probes import MemberProber
-from guildhall.ledger.etcd.client.store import EtcdClient
+from guildhall.ledger.etcd.client.store import FAILOVER_DELAY_SECONDS, EtcdClient, _Member
 from guildhall.ledger.etcd.supervisor.failover import LeaderFailover, replace_slow_leader
 from guildhall.system.task_set import TaskSet
 from tests.support.coroutines import run_async
@@ -106,3 +107,26 @@ async def test_stalled_transactions_flood_neither_the_slow_member_nor_the_others
     assert members.transaction_counts[SLOW_INDEX] <= 1
     assert len(attempt_counts) == transaction_count
     assert max(attempt_counts[1:]) <= 2
+
+
+def test_one_stall_does_not_pass_for_the_usual_latency_but_lasting_slowness_does():
+    member = _Member(None, None, latency_seconds=0.005)
+    for index in range(16):
+        member.record_latency(start_time=index / 50, end_time=4.0)
+    assert member.latency_seconds < FAILOVER_DELAY_SECONDS + 0.005
+    for index in range(4, 14):
+        member.record_latency(start_time=index, end_time=index + 1)
+    assert member.latency_seconds > 0.8
+
+
+@run_async
+async def test_stalled_local_read_starts_the_failover_without_waiting_for_the_log(members, monkeypatch):
+    async def run_logged(client, *_):
+        return client._failover
+
+    monkeypatch.setattr(Gateway, "read_locally", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(EtcdClient, "run_transaction", run_logged)
+    client = LocalReadClient(members.cluster.topology, members.cluster.tls)
+    failover = await client.run_transaction([], [])
+    await client.close()
+    assert isinstance(failover, LeaderFailover)

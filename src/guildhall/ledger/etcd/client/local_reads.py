@@ -69,6 +69,9 @@ class LocalReadClient(EtcdClient):
         await self._wait_until_hedge(read)
         if answer := read.pop_answer():
             return answer.result
+        if read.pending and run_second is run_logged:
+            # If the silent member is the leader, the logged read would stall too before it starts this.
+            self._start_failover()
         read.add_attempt(run_second, self._tasks.start_redundant_task(run_second()))
         if not (answer := await read.wait_for_answer()):
             raise dict(read.errors)[run_logged]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import deque
 from collections.abc import Iterator, Sequence
@@ -27,6 +28,8 @@ FAILOVER_DELAY_SECONDS = 0.03
 LEADER_PROBE_INTERVAL_SECONDS = 2.0
 # Weight of the newest sample in a member's latency estimate.
 LATENCY_SMOOTHING = 0.3
+# A sample counts as at most this multiple of the estimate, or as MIN_HEDGE_DELAY_SECONDS.
+MAX_SAMPLE_RATIO = 4
 
 _Transaction = tuple[Sequence[Condition], Sequence[Operation], Sequence[Operation]]
 
@@ -36,10 +39,23 @@ class _Member:
     replica: ReplicaEndpoint
     gateway: Gateway
     latency_seconds: float = 0.0
+    # When latency_seconds last changed.
+    sample_time: float = -math.inf
     is_leader: bool = False
     # Set when a request fails or outlasts the hedge delay, and cleared by the next answer.
     is_suspected: bool = False
     attempts: set[asyncio.Task[TransactionResult]] = field(default_factory=set)
+
+    def record_latency(self, start_time: float, end_time: float) -> None:
+        """One stall must not pass for the usual latency, or the next one is noticed that much later.
+
+        So overlapping attempts count once. See journal/machine-failures.md.
+        """
+        if start_time >= self.sample_time:
+            max_seconds = max(MAX_SAMPLE_RATIO * self.latency_seconds, MIN_HEDGE_DELAY_SECONDS)
+            sample_seconds = min(end_time - start_time, max_seconds)
+            self.latency_seconds += LATENCY_SMOOTHING * (sample_seconds - self.latency_seconds)
+            self.sample_time = end_time
 
 
 _Request = HedgedRequest[_Member, TransactionResult]
@@ -243,7 +259,7 @@ class EtcdClient:
         except GuildhallError:
             member.is_suspected = True
             raise
-        member.latency_seconds += LATENCY_SMOOTHING * (time.monotonic() - start_time - member.latency_seconds)
+        member.record_latency(start_time, time.monotonic())
         member.is_suspected = False
         self._recent_latency_seconds = member.latency_seconds
         self._stall_start_time = None
