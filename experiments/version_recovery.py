@@ -109,7 +109,7 @@ def infer_gradients(directory: Path) -> tuple[list[Vector], dict[str, list[Vecto
     for frame in frames:
         record, parent, weights = decode_record(frame.record), weights, decode_weights(frame.weights or b"")
         entries, rate = decode_entries(record.entries), record.learning_rate
-        if versions or entries["sample_count"][0]:
+        if versions or entries["sample_count"][entries["member_index"] == 0].any():
             step_sizes = compute_scale(policy, checkpoint.second_moment) * np.float32(rate)
             versions.append(weights)
             views["member"].append((parent - weights) / step_sizes)
@@ -118,6 +118,9 @@ def infer_gradients(directory: Path) -> tuple[list[Vector], dict[str, list[Vecto
                 views["operator"].append(
                     np.float32(-compute_step_unit(rate, record.batch_size)) * units / step_sizes
                 )
+            else:
+                # A step without a protected update releases no sum. Each view needs one item per version.
+                views["operator"].append(np.zeros_like(weights))
         checkpoint = advance_checkpoint(
             checkpoint,
             policy,
@@ -128,7 +131,7 @@ def infer_gradients(directory: Path) -> tuple[list[Vector], dict[str, list[Vecto
             record.batch_size,
             supplements=record.supplementary_noise,
         )
-    return versions, {name: gradients for name, gradients in views.items() if gradients}
+    return versions, {name: gradients for name, gradients in views.items() if any(map(np.any, gradients))}
 
 
 @app.command("decode")
@@ -144,6 +147,10 @@ def print_recalls(directory: Path, step_count: int = 1024) -> None:
     )
     corpus = Corpus(directory)
     versions, views = infer_gradients(directory)
+    if step_count % WINDOW_STEPS or not 0 < step_count <= len(versions):
+        raise typer.BadParameter(
+            f"{step_count=} must be a multiple of {WINDOW_STEPS}, and at most the run's {len(versions)} steps"
+        )
     quality = evaluate_weights(LossEvaluator(corpus.model, corpus.absent), versions[step_count - 1])
     for view, gradients in views.items():
         maximums: dict[DecoderKey, Tensor] = {}
