@@ -1,21 +1,14 @@
 """Open bugs of the ledger. Each test asserts the promised behavior."""
 
-import asyncio
-from unittest.mock import AsyncMock
-
 import pytest
 
 from guildhall.accounting.control.events import LedgerRestored
 from guildhall.config.cluster import ClusterConfiguration
 from guildhall.ledger.control.control_log import decode_events
-from guildhall.ledger.etcd.client.gateway import Gateway, MemberStatus, ResponseHeader, get_client_url
-from guildhall.ledger.etcd.client.probes import MemberProber
-from guildhall.ledger.etcd.supervisor.failover import LeaderFailover
 from guildhall.ledger.etcd.supervisor.membership import Membership, RemoveMember, plan_membership_step
 from guildhall.ledger.keyspace.transactions import Get, KeyValue, TransactionResult
 from guildhall.ledger.maintenance.backup import read_manifest
 from tests.ledger.etcd.test_rollback import read_rollback_reason, save_disks_and_commit
-from tests.support.coroutines import run_async
 from tests.support.etcd import COUNTER_KEY, EtcdCluster, retry_until_available, with_etcd_cluster
 from tests.support.released import RELEASE_0_1
 
@@ -49,24 +42,3 @@ def test_replacement_of_the_last_older_member_never_leaves_only_newer_ones(tmp_p
     member_ids = {"ledger-0": 1, "ledger-1": 2, "ledger-2": 3}
     membership = Membership(configuration, claimed_member_id=1, claim_revision=7, member_ids=member_ids)
     assert plan_membership_step("ledger-0", membership) != RemoveMember(1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probes never wait for a member's disk")
-@run_async
-async def test_etcd_leader_whose_disk_is_slow_is_replaced(tmp_path, monkeypatch):
-    """Only its transactions and status requests are slow."""
-    monkeypatch.setattr(MemberProber, "_request_version", AsyncMock(return_value=True))
-    topology = EtcdCluster(tmp_path).topology
-
-    async def read_status(gateway):
-        member_id = 1 + [get_client_url(replica) for replica in topology.replicas].index(gateway._url)
-        await asyncio.sleep(0.2 * (member_id == 1))
-        return MemberStatus(ResponseHeader(member_id=member_id), "3.4", leader=1)
-
-    monkeypatch.setattr(Gateway, "read_status", read_status)
-    failover = LeaderFailover(
-        MemberProber(None, topology, asyncio.create_task), topology, 0, topology.replicas[0]
-    )
-    failover._start_campaign = start_campaign = AsyncMock()
-    await failover.replace_leader()
-    start_campaign.assert_awaited()

@@ -29,6 +29,8 @@ async def test_election_starts_only_if_a_reachable_majority_has_no_leader(cluste
     leader_index = await cluster.find_leader()
     follower_indexes = [index for index in cluster.indexes if index != leader_index]
     await cluster.increment_counter()
+    totals = await cluster.create_gateway(leader_index).read_sync_totals()
+    assert totals.sync_count >= 1 and totals.seconds > 0
     assert await replace_leader(cluster) is None
     assert await replace_leader(cluster, leader_index, follower_indexes[0]) is None
     assert await replace_leader(cluster, follower_indexes[0]) == leader_index

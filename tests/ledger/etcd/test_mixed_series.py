@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock, patch
 import pytest
 
 from guildhall.config import LedgerConfig, load_config
+from guildhall.config.cluster import ConfigurationTracker
 from guildhall.errors import ConflictError
 from guildhall.ledger.etcd.client.gateway import Gateway
 from guildhall.ledger.etcd.supervisor.binary import check_version, find_etcd_binary
@@ -34,7 +35,13 @@ async def test_older_etcd_registers_no_member_until_it_is_upgraded(cluster):
 
     with ThreadPoolExecutor(1) as executor, patch.object(Gateway, "read_cluster_series", AsyncMock()) as read:
         read.return_value = (3, 5)
-        runner = MemberRunner(config, Guard(config.topology, replica.name, "second", 1), binary, executor)
+        runner = MemberRunner(
+            config,
+            Guard(config.topology, replica.name, "second", 1),
+            ConfigurationTracker(config.topology),
+            binary,
+            executor,
+        )
         binary.write_text("#!/bin/sh\necho 'etcd Version: 3.4.23'")
         with pytest.raises(ConflictError, match=rf"install etcd 3\.5 instead of {binary}"):
             await runner.register_member(task)

@@ -6,7 +6,7 @@ import ssl
 import time
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
@@ -42,6 +42,7 @@ GRPC_OUT_OF_RANGE = 11
 # etcd answers a transaction without writes outside the Raft log, and that answer can be stale after a
 # process pause. Deleting a key that never exists forces it through the log without changing the revision.
 LOG_BARRIER = Delete("~guard/barrier")
+_SYNC_METRIC = re.compile(rb"\netcd_disk_wal_fsync_duration_seconds_(count|sum) ([0-9.e+-]+)")
 
 
 class CompactedError(UnavailableError):
@@ -87,6 +88,13 @@ class MemberStatus(msgspec.Struct, rename={"term": "raftTerm", "commit_index": "
     @property
     def is_leader(self) -> bool:
         return self.leader == self.header.member_id
+
+
+class SyncTotals(NamedTuple):
+    """The fsync calls on a member's write-ahead log since its start."""
+
+    sync_count: float
+    seconds: float
 
 
 class _Versions(msgspec.Struct, rename={"cluster_version": "etcdcluster"}):
@@ -208,6 +216,17 @@ class Gateway:
     async def transfer_leadership(self, member_id: int) -> None:
         """This member must be the leader."""
         await self.post_request("maintenance/transfer-leadership", {"targetID": str(member_id)}, object)
+
+    async def read_sync_totals(self) -> SyncTotals:
+        url = f"{self._url}/metrics"
+        with self._report_errors(url):
+            # Compression would take more of etcd's CPU time than the rest of the request.
+            headers = {"Accept-Encoding": "identity"}
+            async with self._session.get(url, headers=headers, timeout=self._timeout) as reply:
+                values = dict(_SYNC_METRIC.findall(await reply.read()))
+        if len(values) < 2:
+            raise UnavailableError(f"{url}: the response lacks etcd_disk_wal_fsync_duration_seconds")
+        return SyncTotals(float(values[b"count"]), float(values[b"sum"]))
 
     async def read_cluster_series(self) -> tuple[int, int] | None:
         """Return the lowest etcd series that may join, or None until the cluster has decided it."""

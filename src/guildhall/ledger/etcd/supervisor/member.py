@@ -15,7 +15,7 @@ import aiohttp
 import msgspec
 
 from guildhall.config import LedgerConfig, ReplicaEndpoint
-from guildhall.config.cluster import ADOPTED_VERSION
+from guildhall.config.cluster import ADOPTED_VERSION, ConfigurationTracker
 from guildhall.errors import ConflictError, IntegrityError, UnavailableError
 from guildhall.ledger.etcd.client.gateway import (
     FIRST_KEY,
@@ -42,6 +42,7 @@ from guildhall.ledger.etcd.supervisor.membership import MembershipEditor
 from guildhall.ledger.etcd.supervisor.messages import Report
 from guildhall.ledger.etcd.supervisor.process import SNAPSHOT_ENTRY_COUNT, create_member_options, run_etcd
 from guildhall.ledger.etcd.supervisor.quota import deactivate_space_alarms
+from guildhall.ledger.etcd.supervisor.slow_disks import SlowDiskMonitor
 from guildhall.ledger.etcd.supervisor.storage import MemberStorage
 from guildhall.ledger.etcd.supervisor.verification import isolate_log, verify_database
 from guildhall.ledger.keyspace.configuration import (
@@ -72,10 +73,18 @@ logger = logging.getLogger(__name__)
 class MemberRunner:
     """disk_executor has one thread, so disk work that outlives a cancelled task precedes the next task's."""
 
-    def __init__(self, config: LedgerConfig, guard: Guard, binary: Path, disk_executor: Executor) -> None:
+    def __init__(
+        self,
+        config: LedgerConfig,
+        guard: Guard,
+        tracker: ConfigurationTracker,
+        binary: Path,
+        disk_executor: Executor,
+    ) -> None:
         self.is_ledger_confirmed = asyncio.Event()
         self._config = config
         self._guard = guard
+        self._tracker = tracker
         self._replica = guard.replica
         # The ledger to which the data directory belongs, once that is known.
         self._ledger_id = guard.own_configuration.ledger_id
@@ -177,6 +186,7 @@ class MemberRunner:
             gateway = Gateway(session, url, MAINTENANCE_TIMEOUT_SECONDS)
             tasks.create_task(self._maintain_member(gateway, directory, has_committed))
             tasks.create_task(self._follow_voters(session, url, task.cluster_id, has_committed))
+            tasks.create_task(self._monitor_disks(gateway, has_committed))
             if task.seeded_replicas:
                 address = format_address(self._config.listen_host, self._replica.etcd_peer_port)
                 tasks.create_task(start_first_election(session, task, address))
@@ -347,6 +357,17 @@ class MemberRunner:
                 with contextlib.suppress(UnavailableError):
                     await editor.remove_surplus_members()
             await asyncio.sleep(CHANGE_INTERVAL_SECONDS)
+
+    async def _monitor_disks(self, gateway: Gateway, has_committed: asyncio.Event) -> None:
+        await has_committed.wait()
+        topology = self._config.topology
+        async with create_session(create_tls_context(self._config.tls, is_server=False)) as session:
+            await SlowDiskMonitor(
+                self._replica.name,
+                gateway,
+                lambda replica: Gateway(session, get_client_url(replica), topology.failure_timeout_seconds),
+                self._tracker,
+            ).run()
 
     async def _maintain_member(self, gateway: Gateway, directory: Path, has_committed: asyncio.Event) -> None:
         await has_committed.wait()

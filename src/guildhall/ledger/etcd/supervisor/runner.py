@@ -54,7 +54,7 @@ class EtcdSupervisor:
         )
         self._disk_executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="etcd-storage")
         binary = find_etcd_binary(config.etcd_binary)
-        self._runner = MemberRunner(config, self._guard, binary, self._disk_executor)
+        self._runner = MemberRunner(config, self._guard, tracker, binary, self._disk_executor)
 
     @property
     def pause_reason(self) -> str | None:
