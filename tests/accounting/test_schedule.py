@@ -31,6 +31,13 @@ def test_interval_grows_with_the_probe_samples_of_all_rules(
     assert compute_profile_interval(create_control(probe_sample_count), rules) == expected_interval
 
 
+@pytest.mark.parametrize(("sample_count", "expected_interval"), [(256, 1), (257, 2), (512, 4)])
+def test_samples_with_their_own_labels_count_twice(sample_count, expected_interval):
+    skill = SkillRegistered("skill", "1" * 64, sample_count, labels=("high", "low"))
+    control = apply_changes(Chain().control, [skill])
+    assert compute_profile_interval(control, [MaxSkillGain("skill")]) == expected_interval
+
+
 def test_operator_can_raise_the_budget():
     control = apply_changes(create_control(4096), [PolicyChanged(TrainingPolicy(probe_sample_budget=4096))])
     assert compute_profile_interval(control, [MaxSkillGain("skill")]) == 1

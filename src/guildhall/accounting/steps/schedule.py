@@ -36,6 +36,8 @@ Integers = NDArray[np.int64]
 
 # A smaller probe costs about as much as this one, because its gradient still has the size of the model.
 MIN_RULE_SAMPLE_COUNT = 64
+# The passes over a probe with its own labels run in float64, and are not compiled for a small model.
+OWN_LABEL_COST_FACTOR = 2
 # The largest sample_count that an entry can record.
 MAX_STEP_QUOTA = 65535
 # StepRecord.is_aligned moves a visit only within a block of this many steps.
@@ -99,10 +101,10 @@ def compute_profile_interval(control: ControlState, rules: Iterable[Rule]) -> in
 
 
 def count_probe_samples(control: ControlState, rules: Iterable[Rule]) -> int:
+    skills = (control.skills[rule.skill] for rule in rules if isinstance(rule, SkillRule))
     return sum(
-        max(MIN_RULE_SAMPLE_COUNT, control.skills[rule.skill].sample_count)
-        for rule in rules
-        if isinstance(rule, SkillRule)
+        max(MIN_RULE_SAMPLE_COUNT, skill.sample_count * (OWN_LABEL_COST_FACTOR if skill.labels else 1))
+        for skill in skills
     )
 
 

@@ -238,8 +238,8 @@ class ReferenceSchedule:
                 self._policy = policy
             case events.PayRulesAdopted():
                 self._has_pay_rules = True
-            case events.SkillRegistered(name, _, sample_count):
-                self._probe_sizes[name] = sample_count
+            case events.SkillRegistered(name, _, sample_count, labels=labels):
+                self._probe_sizes[name] = 2 * sample_count if labels else sample_count
             case events.MemberAdmitted(member_id):
                 self._members.setdefault(member_id, _Member(member_id)).is_enrolled = True
             case events.MemberRemoved(member_id):
