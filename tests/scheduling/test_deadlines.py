@@ -279,3 +279,13 @@ def test_simulated_step_closes_without_a_paused_node(protected_member_count, exp
     assert not any(each["reason"][1:].any() for each in entries)
     # A larger protected visit would raise the noise floor here.
     assert entries[-1]["sample_count"].tolist() == [expected_count, 8, 8, 8, 8, 8]
+
+
+def test_node_beyond_the_longest_round_trip_delays_only_the_first_step():
+    worker, fields = create_worker(), {"round_trip_seconds": (math.inf,) * 16}
+    start_step(worker, LINKS[:1], typical_visit_seconds=0, visit_seconds=(0,) * 16, **fields)
+    worker.advance_time(2.5)
+    answer_requests(worker, LINKS[0])
+    assert finish_step(worker) == Reason.NONE
+    start_step(worker, LINKS[:1], **fields)
+    assert finish_step(worker) == Reason.UNRESPONSIVE

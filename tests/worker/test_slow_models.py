@@ -107,3 +107,62 @@ def test_large_visit_is_not_late_in_the_first_step_of_a_new_leader():
 
     for fields in (measured, UNMEASURED):
         assert [each.verdict for each in worker.run_step(**fields, visit_sizes=sizes)] == [PASSED] * 4
+
+
+def create_single_node_worker(exchange_seconds):
+    worker = SlowAgentHarness(exchange_seconds)
+    for member_id in MEMBER_IDS:
+        worker.disconnect_agent((member_id, "second"))
+    return worker
+
+
+LOCAL_VISITS = SLOW_MODEL | {"local_flags": bytes([1] * 4)}
+LAST_LINK = MEMBER_IDS[3], "first"
+
+
+@pytest.mark.parametrize("ping_seconds", [1.3, 1.5, 1.7, 1.9, 3.6])
+def test_node_whose_pongs_all_arrive_late_does_not_delay_a_step(ping_seconds):
+    worker = create_single_node_worker([4, 4, 4, 8])
+    worker.ping_seconds = ping_seconds
+
+    assert worker.run_step(**LOCAL_VISITS)[-1].verdict.reason == Reason.LATE
+    assert worker.now < 4.9
+
+
+def test_node_that_recovered_during_a_long_step_takes_part_in_the_next():
+    worker = create_single_node_worker([4] * 4)
+    worker.silent_links = {LAST_LINK}
+    assert worker.run_step(**LOCAL_VISITS)[-1].verdict.reason == Reason.LATE
+    worker.silent_links = set()
+
+    assert [decision.verdict for decision in worker.run_step(**LOCAL_VISITS)] == [PASSED] * 4
+
+
+def test_node_that_is_still_stopped_is_skipped_before_the_others_finish():
+    worker = create_single_node_worker([4] * 4)
+    worker.silent_links = {LAST_LINK}
+    worker.run_step(**LOCAL_VISITS)
+    start_time = worker.now
+
+    assert worker.run_step(**LOCAL_VISITS)[-1].verdict.reason == Reason.UNRESPONSIVE
+    assert worker.now - start_time < 4.1
+
+
+def test_brief_failure_does_not_make_a_step_wait_for_the_whole_timeout():
+    worker = create_single_node_worker([4] * 4)
+    for silent_links in {LAST_LINK}, set(), {LAST_LINK}:
+        worker.silent_links, start_time = silent_links, worker.now
+        worker.run_step(**LOCAL_VISITS)
+
+    assert 4.6 < worker.now - start_time < 8
+
+
+@pytest.mark.parametrize("ping_seconds", [0.1, 1.9])
+def test_stopped_node_of_unknown_distance_fails_after_the_longest_round_trip(ping_seconds):
+    worker = create_single_node_worker([0.01, 0.01, 4 if ping_seconds > 1 else 0.01, 0.01])
+    worker.ping_seconds, worker.silent_links = ping_seconds, {LAST_LINK}
+
+    decisions = worker.run_step(**UNMEASURED, local_flags=bytes([1] * 4))
+
+    assert [decision.verdict.reason for decision in decisions] == [Reason.NONE] * 3 + [Reason.LATE]
+    assert worker.now < 4.1

@@ -18,6 +18,7 @@ from collections import deque
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from guildhall.scheduling.durations import MAX_ROUND_TRIP_SECONDS
 from guildhall.wire.step_messages import StartStep
 
 # A step closes after the grace period without at most one of this many visits, including those of
@@ -50,6 +51,7 @@ TIMEOUT_FACTOR = 3.0
 # Stands in for the round trip of a member without an estimate.
 UNKNOWN_ROUND_TRIP_SECONDS = 0.25
 MIN_TOLERANCE_SECONDS = 0.1
+MAX_RECOVERY_SECONDS = 1.0
 REQUEST_PING_INTERVAL_SECONDS = 0.25
 # A ping may wait for the transfer of a request, and its answer for that of a reply.
 SILENCE_ROUND_TRIP_COUNT = 2
@@ -67,10 +69,29 @@ class Timers(NamedTuple):
     readmission_seconds: float
     # A node is avoided while its pings take this much longer than a sibling's.
     tolerance_seconds: float
+    # For the answer to a ping that precedes its request, at any distance. It also extends silence_seconds for
+    # a node whose last failure was brief.
+    long_silence_seconds: float
+    typical_seconds: float
+
+    @property
+    def recovery_seconds(self) -> float:
+        """A member is skipped for its failed nodes only once they have had this time to answer a ping."""
+        seconds = min(self.typical_seconds / TAIL_DIVISOR, MAX_RECOVERY_SECONDS)
+        return seconds if seconds >= MIN_TOLERANCE_SECONDS else 0.0
+
+    @property
+    def repeated_silence_seconds(self) -> float:
+        """Replaces silence_seconds if the node's previous pong has exceeded that."""
+        return REQUEST_PING_INTERVAL_SECONDS + SILENCE_ROUND_TRIP_COUNT * self.round_trip_seconds
 
     @property
     def ping_interval_seconds(self) -> float:
         return REQUEST_PING_INTERVAL_SECONDS if self.silence_seconds < math.inf else math.inf
+
+    @property
+    def is_distance_unknown(self) -> bool:
+        return self.round_trip_seconds == math.inf
 
     @property
     def is_link_bound(self) -> bool:
@@ -177,6 +198,8 @@ class TimerSettings:
             silence_seconds,
             min(readmission_seconds, timeout_seconds),
             2 * typical_seconds + MIN_TOLERANCE_SECONDS,
+            MAX_ROUND_TRIP_SECONDS + MIN_TOLERANCE_SECONDS + max(self._min_deadline_seconds, typical_seconds),
+            typical_seconds,
         )
 
 

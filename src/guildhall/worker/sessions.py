@@ -33,12 +33,15 @@ class AgentSession:
     route: tuple[str, ...] = ()
     # How long its latest answer to a ping took. Infinite from check_responsiveness until the next answer.
     ping_seconds: float = 0.0
+    # The same without the wait in the socket, and never infinite.
+    last_pong_seconds: float = 0.0
     # The least recent one. It follows a longer route by LEAST_PING_GROWTH per ping.
     least_ping_seconds: float = math.inf
-    # Of the ping ahead of its next or current request, and whether that is unanswered.
+    # Of the ping ahead of its next or current request, whether that is unanswered, and how long it took.
     early_ping_identity: VisitIdentity | None = None
     early_ping_time: float = -math.inf
     awaits_early_pong: bool = False
+    early_pong_seconds: float = 0.0
     # Of the ping that followed a visit beyond MAX_ROUND_TRIP_SECONDS, and so waited for no transfer.
     idle_ping_time: float = -math.inf
     next_ping_time: float = 0.0
@@ -174,12 +177,12 @@ class SessionRegistry:
     ) -> None:
         """queue_seconds is how long the pong waited in the socket. That wait never causes a hedge."""
         session.ping_seconds = seconds = max(0.0, now - send_time)
-        session.pong_time = now
+        session.pong_time, session.last_pong_seconds = now, seconds - queue_seconds
         if seconds - queue_seconds < NEAR_PING_SECONDS:
             session.near_pong_time = now
         session.least_ping_seconds = min(seconds, LEAST_PING_GROWTH * session.least_ping_seconds or seconds)
         if send_time == session.early_ping_time:
-            session.awaits_early_pong = False
+            session.awaits_early_pong, session.early_pong_seconds = False, session.last_pong_seconds
             self.pong_delays.record_delay(max(0.0, seconds - queue_seconds - session.least_ping_seconds))
         session.distance_seconds = min(session.distance_seconds, seconds)
         if session.missed_timeout_seconds is None:
