@@ -1,7 +1,7 @@
 """Gives the trainer's updates the noise, scores and columns of protected ones, without splitting them."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 
@@ -59,8 +59,9 @@ def add_supplementary_noise(
     learning_rate: float,
     batch_size: int,
     generator: np.random.Generator,
+    projection_keys: Mapping[int, bytes] | None = None,
 ) -> list[SupplementaryNoise]:
-    if not (weight := derive_supplement_weights(spec, entries).custodian):
+    if not (weight := derive_supplement_weights(spec, entries, projection_keys or {}).custodian):
         return []
     deviation = compute_deviation(learning_rate, batch_size, weight)
     total += np.float32(deviation) * generator.standard_normal(len(total), np.float32)

@@ -11,6 +11,7 @@ from guildhall.accounting.records import decode_record, encode_record
 from guildhall.client.key_files import create_recovery_key
 from guildhall.errors import ConflictError, IntegrityError, InvalidInputError, PermissionDeniedError
 from guildhall.ledger.control.admission import normalize_change
+from guildhall.ledger.control.restrictions import is_veto
 from guildhall.ledger.store.state import advance_state
 from tests.accounting.test_control import apply_changes
 from tests.accounting.test_model_changes import MEMBER_ID, SKILL, TASK, create_change
@@ -31,7 +32,9 @@ RULES = (MaxTotalSkillGain("own", 0.5), ExcludeTask(TASK.name))
 
 def create_control(rules=RULES):
     node = events.NodeEnrolled(MEMBER_ID, "node", ("1",))
-    control = apply_changes(Chain().control, [SKILL, node, events.ProfileEdited(MEMBER_ID, 1, rules)])
+    control = apply_changes(
+        Chain().control, [replace(SKILL, sample_count=16), node, events.ProfileEdited(MEMBER_ID, 1, rules)]
+    )
     return apply_changes(control, [create_registration(KEY, control)])
 
 
@@ -55,6 +58,7 @@ def test_tightening_needs_no_signature(control, rules):
         RULES[:1],
         (MaxTotalSkillGain("own", 0.75), RULES[1]),
         (MaxSkillGain("own"), RULES[1]),
+        (*RULES, MaxSkillGain("own", is_projected=True)),
         (DenyAll(),),
     ],
 )
@@ -69,6 +73,18 @@ def test_relaxation_needs_the_members_signature(control, rules, format_version):
         apply_changes(control, [create_signed_edit(OPERATOR_KEY, control, rules)])
     edited = apply_changes(control, [create_signed_edit(KEY, control, rules)])
     assert edited.members[MEMBER_ID].profile.rules == rules
+
+
+def test_projection_is_encoded_only_if_it_is_on_and_never_ends_without_a_signature():
+    plain, projected = MaxSkillGain("own", is_projected=False), MaxSkillGain("own", is_projected=True)
+    assert msgspec.json.encode(plain) == b'{"type":"max_skill_gain","skill":"own","limit":0.0}'
+    assert msgspec.convert(msgspec.to_builtins(plain) | {"is_projected": False}, MaxSkillGain) == plain
+    control = create_control((projected,))
+    with pytest.raises(PermissionDeniedError, match="removing or relaxing"):
+        apply_changes(control, [events.ProfileEdited(MEMBER_ID, 2, (plain,))])
+    veto = events.ProfileEdited(MEMBER_ID, 2, (projected, DenyAll()))
+    assert is_veto(control, veto) and apply_changes(control, [veto])
+    assert not is_veto(create_control(), events.ProfileEdited(MEMBER_ID, 2, (*RULES, projected)))
 
 
 def test_replica_refuses_a_record_with_an_unsigned_relaxation():

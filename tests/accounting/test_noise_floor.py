@@ -75,6 +75,28 @@ def test_supplementary_noise_is_what_the_highest_floor_lacks(
     assert compute_supplement_weights(*terms) == tuple(count * 10**6 for count in expected_counts)
 
 
+@pytest.mark.parametrize(
+    ("protected_keys", "operator_keys", "expected_counts"),
+    [
+        (8 * [b"a"], [], (4, 0)),
+        (7 * [b"a"] + [b""], [], (896, 0)),
+        (4 * [b""] + 3 * [b"a"] + [b"b"], [], (512, 0)),
+        (6 * [b"a"] + 2 * [b"b"], [], (768, 0)),
+        (8 * [b"a"], [b"a"], (4, 0)),
+        (8 * [b"a"], [b""], (4, 892)),
+        (8 * [b""], [b"a"], (4, 0)),
+    ],
+)
+def test_projected_noise_hides_only_updates_with_the_same_projection(
+    protected_keys, operator_keys, expected_counts
+):
+    terms = (
+        [compute_noise_terms(STANDIN, 128, 0, key) for key in keys]
+        for keys in (protected_keys, operator_keys)
+    )
+    assert compute_supplement_weights(*terms) == tuple(count * 10**6 for count in expected_counts)
+
+
 @pytest.mark.parametrize("other_count", [0, 2])
 def test_admitted_nodes_are_the_largest_set_that_meets_all_of_its_demands(other_count):
     for min_counts in itertools.product(range(1, 7), repeat=4):

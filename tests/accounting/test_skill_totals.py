@@ -2,7 +2,7 @@ import pytest
 
 from guildhall.accounting.control.events import MemberAdmitted, MemberRemoved, ProfileEdited, SkillRegistered
 from guildhall.accounting.entries import Status, create_entries
-from guildhall.accounting.profiles import ExcludeTask, MaxTotalSkillGain, MaxUpdateNorm
+from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxTotalSkillGain, MaxUpdateNorm
 from guildhall.accounting.steps.skill_totals import MIN_TOTAL, advance_skill_totals, verify_skill_gains
 from guildhall.errors import IntegrityError, InvalidInputError
 from tests.accounting.test_control import apply_changes
@@ -13,6 +13,7 @@ SKILLS = ("first", "second", "third", "fourth", "fifth")
 # The limits are 100 and 0 units.
 FIRST_RULE = MaxTotalSkillGain("first", 1e-7)
 SECOND_RULE = MaxTotalSkillGain("second")
+PROJECTED_RULE = MaxSkillGain("first", is_projected=True)
 
 
 class TotalsLedger:
@@ -52,6 +53,20 @@ def test_losses_are_banked_only_up_to_a_bound():
     assert ledger.append_step(-(1 << 63)) == ledger.append_step(-1) == {"second": MIN_TOTAL}
     with pytest.raises(IntegrityError):
         ledger.append_step(1 - MIN_TOTAL)
+
+
+def test_held_out_total_has_no_limit_and_no_bank_and_is_apart_from_the_skills_own():
+    ledger = TotalsLedger(PROJECTED_RULE, FIRST_RULE)
+    assert ledger.append_step(10**9, 7) == {"first/held-out": 10**9, "first": 7}
+    assert ledger.append_step(-3 * 10**9, 0)["first/held-out"] == -2 * 10**9
+    assert [ledger.append_step(2**63 - 1) for _ in range(2)][1]["first/held-out"] == 2**63 - 1
+
+
+def test_projection_needs_rows_to_hold_out():
+    ledger = TotalsLedger()
+    ledger.control = apply_changes(ledger.control, [SkillRegistered("small", "2" * 64, 15)])
+    with pytest.raises(InvalidInputError, match="sample_count=15; a projected rule needs at least 16"):
+        ledger.edit_profile(MaxSkillGain("small", is_projected=True))
 
 
 def test_total_follows_its_skill_through_unrelated_edits_and_reordering():
@@ -109,6 +124,8 @@ def test_gain_needs_an_applied_entry_and_a_rule(gains, status):
     [
         ((FIRST_RULE, MaxTotalSkillGain("first")), "each with a different skill"),
         (tuple(map(MaxTotalSkillGain, SKILLS)), "at most 4 rules"),
+        ((PROJECTED_RULE, MaxSkillGain("first", 1, True)), "expected different skills"),
+        ((PROJECTED_RULE, *map(MaxTotalSkillGain, SKILLS[:4])), "at most 4 projected and"),
         ((MaxTotalSkillGain("unknown"),), "is not registered"),
         ((ExcludeTask("Task"),), r"task='Task' does not exist; the tasks are \['task'\]"),
     ],

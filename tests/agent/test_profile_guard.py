@@ -71,6 +71,7 @@ def run_visits(path, *claims, pinned=INITIAL, model_digest="first"):
     [
         (SIGNED, r"relaxes \[exclude_task"),
         (replace(SIGNED, rules=(MaxSkillGain("risk", 1), TASK_RULE)), r"relaxes \[max_skill_gain"),
+        (replace(TIGHTENED, rules=(*TIGHTENED.rules, MaxSkillGain("risk", 0, True))), "is_projected=True"),
         (INITIAL, "this node has seen"),
         (replace(INITIAL, rules=TIGHTENED.rules, probes=TIGHTENED.probes), "this node has seen"),
         (ClaimedProfile(), "has no keys"),

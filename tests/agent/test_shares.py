@@ -134,7 +134,7 @@ def test_node_limits_its_update_to_a_fraction_of_the_floor_that_it_seals(
     context = create_share_context(
         model.spec, 0.003, 64, member_index=0, row_count=sample_count, discount=0, min_member_count=5
     )
-    assert context.terms == (sample_count * 10**6, floor_count * 10**6)
+    assert context.terms == (sample_count * 10**6, floor_count * 10**6, b"")
     seeds = core.opener.open_seed(reply.sealed_seed, StepKey(1, 0), context)
     expand_share(StepKey(1, 0), context, seeds, update := np.empty(model.parameter_count, np.float32))
     update += np.frombuffer(reply.share, np.int16)

@@ -54,6 +54,7 @@ ALLOWED_CALLERS = {
     "GET /v1/members/{member_id}/signing-context": INSPECTORS | {"member", "enrollment"},
     "PUT /v1/members/{member_id}/keys": {"member", "enrollment"},
     "GET /v1/members/{member_id}/steps/{step}/inputs": INSPECTORS | {"member"},
+    "GET /v1/members/{member_id}/held-out-gains": INSPECTORS | {"member"},
     "GET /v1/skills": INSPECTORS | MEMBERS,
     "PUT /v1/skills/{name}": MEMBERS | {"operator"},
     "GET /v1/skills/{name}/probe": INSPECTORS | MEMBERS,

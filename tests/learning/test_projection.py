@@ -12,6 +12,7 @@ from guildhall.learning.projection import DirectionBuilder, Projection, split_pr
 from guildhall.learning.update import UpdateBuilder, compute_scale, create_second_moment
 from guildhall.models.factory import build_model
 from guildhall.protection.updates import UpdateNoise, create_update
+from guildhall.testing.checks.reference_projection import ProjectedProbe, ReferenceProjection
 from guildhall.wire.step_messages import StepKey
 
 SPEC, POLICY = ModelSpec(tasks=SYNTHETIC_TASKS), TrainingPolicy()
@@ -55,6 +56,16 @@ def test_an_update_gains_on_none_of_several_probes_and_keeps_the_rest(step, nois
     assert max(abs(compute_cosine(plain, each)) for each in step.probe_gradients) > 0.002
     assert all(0 < compute_cosine(projected, each) < 0.001 for each in step.probe_gradients)
     assert compute_cosine(plain, projected) > 0.9
+
+
+def test_the_checkers_reference_finds_the_same_update(step):
+    probes = [ProjectedProbe(each.astype(np.float64), False) for each in step.probe_gradients]
+    vectors = step.weights.astype(np.float64), 1 / step.scale.astype(np.float64)
+    plain, projected = step.create_update(), step.create_update(step.probe_gradients)
+    expected = ReferenceProjection(probes, *vectors, step.model.parameter_shapes).project_update(
+        plain, 0 * plain
+    )
+    assert np.linalg.norm(projected - expected) < 1e-6 * np.linalg.norm(plain)
 
 
 def test_equal_vanishing_and_undefined_gradients_remove_only_one_direction(step):

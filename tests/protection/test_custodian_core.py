@@ -173,7 +173,8 @@ def test_refused_and_missing_shares_do_not_count_toward_a_min_member_count():
 def test_share_with_another_context_than_the_nodes_is_refused_alone(name):
     submission = Submission(UPDATES)
     first, *others = submission.request.shares
-    context = replace(first.context, **{name: getattr(first.context, name) + 9})
+    value = getattr(first.context, name)
+    context = replace(first.context, **{name: b"other" if isinstance(value, bytes) else value + 9})
     submission.check_shares(replace(submission.request, shares=(replace(first, context=context), *others)))
 
     released = submission.release_sum([context.member_index, 1, 2])

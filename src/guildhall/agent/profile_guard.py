@@ -5,7 +5,7 @@ import threading
 from pathlib import Path
 
 from guildhall.accounting.control.enforced_profiles import ClaimedProfile, EnforcedProfile, accept_claim
-from guildhall.accounting.profiles import DenyAll, describe_rules
+from guildhall.accounting.profiles import DenyAll, describe_rules, get_probe_skill
 from guildhall.accounting.records import compute_sha256
 from guildhall.config import Settings, encode_config, load_config
 from guildhall.errors import InvalidInputError, ProfileRefusedError
@@ -43,7 +43,8 @@ class ProfileGuard:
         if DenyAll() in claim.rules:
             raise ProfileRefusedError("the rules contain deny_all")
         if isinstance(request, ShareRequest):
-            for skill, probe in request.probes.items():
+            for name, probe in request.probes.items():
+                skill = get_probe_skill(name)
                 if probe.samples and compute_sha256(probe.samples) != claim.probes.get(skill):
                     raise ProfileRefusedError(
                         f"the samples of {skill=} are not probe={claim.probes.get(skill)}"

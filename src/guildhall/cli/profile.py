@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS
 from guildhall.accounting.profiles import describe_rule
 from guildhall.cli.checks import AgentConfigFiles
 from guildhall.cli.confirmation import confirm_profile
@@ -105,6 +106,20 @@ def apply_file(
         _wait_for_receipt(client, receipt, timeout_seconds)
 
 
+@app.command("leakage")
+@pass_client
+def show_leakage(client: Client, member_id: MemberOption = None, as_json: JsonOption = False) -> None:
+    """Print what your updates still teach under each projected rule."""
+    held_out = client.get_held_out_gains(resolve_member_id(client, member_id))
+    if as_json:
+        print_json(held_out)
+    elif held_out.gains:
+        print(f"Your updates up to model version {held_out.model_version}, since each rule was added:")
+        _print_held_out_gains(held_out.gains)
+    else:
+        print(f"The step before model version {held_out.model_version} used no projected rule of yours.")
+
+
 @app.command("wait")
 @pass_client
 def wait_for_profile(
@@ -146,6 +161,15 @@ def _print_receipt(client: Client, receipt: Receipt, as_json: bool) -> None:
     _print_period(receipt.contribution_period)
 
 
+def _print_held_out_gains(gains: dict[str, int]) -> None:
+    for skill, gain in gains.items():
+        effect = "lower" if gain > 0 else "raise"
+        print(
+            f"Leakage of {skill}: {gain / SCORE_UNITS_PER_LOSS:+.6f}. Together, the updates {effect} the "
+            "loss by this much on the probe's held-out rows, which the projection never uses."
+        )
+
+
 def _print_period(period: int) -> None:
     if period > 1:
         print(
@@ -177,5 +201,6 @@ def _print_cost(preview: "Preview", draft: ProfileDraft) -> None:
         print(f"Samples omitted: {preview.excluded_sample_count} of {preview.sample_count}")
     share = f" ({preview.forgone_credit / preview.earned_credit:.0%})" if preview.earned_credit > 0 else ""
     print(f"Forgone credit: {preview.forgone_credit:,} of {preview.earned_credit:,} net score units{share}")
+    _print_held_out_gains(preview.held_out_gains)
     if preview.unscored_count:
         print(f"{preview.unscored_count} updates that were vetoed would pass; their credit is unknown.")

@@ -1,5 +1,6 @@
 """guildhall simulate"""
 
+import functools
 import json
 import logging
 from collections import Counter
@@ -24,6 +25,9 @@ def run_simulations(
     is_protected: Annotated[
         bool, typer.Option("--protected", help="Add protected members and a custodian.")
     ] = False,
+    has_projections: Annotated[
+        bool, typer.Option("--projected", help="Let members also hold projected rules.")
+    ] = False,
     verbose: Annotated[bool, typer.Option("--verbose", help="Log faults and the roles' messages.")] = False,
 ) -> None:
     """Run seeded fault simulations of a cluster. Prints a JSON summary; exits with 1 after a violation."""
@@ -36,11 +40,10 @@ def run_simulations(
     pairs = [*PAIRS, *SHARE_PAIRS] if is_protected else [*PAIRS]
     failed_seeds = []
     step_count = 0
+    run = functools.partial(run_protected_seed if is_protected else run_seed, has_projections=has_projections)
     process_count = min(seeds, processes or count_available_cores())
     with ProcessPoolExecutor(process_count, initializer=_configure_process, initargs=(verbose,)) as executor:
-        for result in executor.map(
-            run_protected_seed if is_protected else run_seed, range(first_seed, first_seed + seeds)
-        ):
+        for result in executor.map(run, range(first_seed, first_seed + seeds)):
             coverage += result.coverage
             occurrences += result.occurrences
             step_count += result.step_count

@@ -145,6 +145,9 @@ class Client:
         path = f"{_get_member_path(member_id)}/steps/{step}/inputs"
         return self._call("GET", path, schemas.StepInputs)
 
+    def get_held_out_gains(self, member_id: str) -> schemas.HeldOutGains:
+        return self._call("GET", f"{_get_member_path(member_id)}/held-out-gains", schemas.HeldOutGains)
+
     def download_export(
         self,
         path: Path,

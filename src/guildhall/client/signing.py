@@ -28,7 +28,7 @@ def require_signing_key(directories: Sequence[Path], context: SigningContext) ->
         f"relaxing or confirming a profile needs the signing key of member_id={terms.member_id!r}, but no "
         f"{terms.member_id}.*{SIGNING_KEY_SUFFIX} file in {' or '.join(map(str, directories))} belongs to "
         f"recovery_key={context.recovery_key}; copy it there, or see `guildhall key --help` if it is lost. "
-        "Adding rules beside the existing ones needs no key"
+        "Adding rules beside the existing ones needs no key, unless they are projected"
     )
 
 

@@ -18,8 +18,9 @@ from guildhall.accounting.profiles import (
     MaxTotalSkillGain,
     MaxUpdateNorm,
     Rule,
+    get_probe_name,
 )
-from guildhall.accounting.steps.skill_totals import MemberTotals, get_allowed_gain
+from guildhall.accounting.steps.skill_totals import MAX_HELD_OUT_TOTAL, MemberTotals, get_allowed_gain
 from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector
 from guildhall.learning.vectors import compute_norm
@@ -32,23 +33,28 @@ MIN_RECORDED_GAIN = -(1 << 63)
 logger = logging.getLogger(__name__)
 
 
-class SkillEvaluator(Protocol):
+class GainEvaluator(Protocol):
+    def compute_gain(self, update: Vector) -> float: ...
+
+
+class SkillEvaluator(GainEvaluator, Protocol):
     """The methods of SkillBaseline, which needs PyTorch."""
 
     def find_violation(self, update: Vector, sign: int, limit: float) -> float | None: ...
-
-    def compute_gain(self, update: Vector) -> float: ...
 
 
 @dataclass(frozen=True)
 class RuleContext:
     """Everything besides the update that its member's rules read."""
 
+    # Takes a result of get_probe_name.
     get_baseline: Callable[[str], SkillEvaluator]
     # The samples from which the update was computed, by task name.
     task_counts: Mapping[str, int]
     # The member's totals before the step.
     skill_totals: MemberTotals
+    # Takes the same name, for a projected rule. None omits the gain, which no applied entry may lack.
+    get_held_out: Callable[[str], GainEvaluator] | None = None
 
 
 def evaluate_rules(update: Vector, rules: Sequence[Rule], context: RuleContext) -> Verdict:
@@ -65,7 +71,7 @@ def evaluate_cheap_rules_first(
 
     get_check returns a skill's DirectionalCheck.
     """
-    cheap_context = replace(context, get_baseline=get_check)
+    cheap_context = replace(context, get_baseline=get_check, get_held_out=None)
     for rule_index, rule in enumerate(rules if len(rules) > 1 else ()):
         if not isinstance(rule, MaxTotalSkillGain):
             verdict = evaluate_rule(update, rule, rule_index, cheap_context)
@@ -111,8 +117,13 @@ def _decide_rule(update: Vector, rule: Rule, rule_index: int, context: RuleConte
             if not math.isfinite(norm := compute_norm(update.astype(np.float64))):
                 raise FloatingPointError(f"the update has {norm=}")
             violation = norm if norm > limit else None
-        case MaxSkillGain(skill, limit):
-            violation = context.get_baseline(skill).find_violation(update, 1, limit)
+        case MaxSkillGain(_, limit, is_projected):
+            name = get_probe_name(rule)
+            violation = context.get_baseline(name).find_violation(update, 1, limit)
+            if violation is None and is_projected and context.get_held_out:
+                gain = round(context.get_held_out(name).compute_gain(update) * SCORE_UNITS_PER_LOSS)
+                gain = max(MIN_RECORDED_GAIN, min(gain, MAX_HELD_OUT_TOTAL))
+                return Verdict(Status.APPLIED, Reason.NONE, skill_gains=(gain,))
         case MaxSkillLoss(skill, limit):
             violation = context.get_baseline(skill).find_violation(update, -1, limit)
         case MaxTotalSkillGain(skill):

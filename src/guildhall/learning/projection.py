@@ -26,6 +26,8 @@ MIN_MARGIN = 2.0**-17
 # Times the update's root mean square, this part covers negative curvature. Without it, the rules veto most
 # updates once every member holds them. Its sum over a step does not depend on the number of members.
 CURVATURE_MARGIN = 2.0
+# The same for a probe with its own labels, on which only the noise of the encoder's parameters has an effect.
+ENCODER_CURVATURE_MARGIN = 0.5
 # Bounds the correction if the gradients are linearly dependent.
 RIDGE = 1e-4
 
@@ -109,10 +111,6 @@ class Projection:
     def __init__(self, directions: Sequence[ProbeDirection]) -> None:
         self.omitted_length = max((each.omitted_length for each in directions), default=0)
         self._directions = [each for each in directions if each.max_product]
-        # An update without its encoder part has no curvature on a probe with its own labels, except by noise.
-        self._curvature_margins = np.array(
-            [CURVATURE_MARGIN * (not each.omitted_length) for each in self._directions]
-        )
         self._system = np.diag([RIDGE * each.max_product for each in self._directions])
         for index, direction in enumerate(self._directions):
             self._system[:, index] += self._multiply_gradients(direction.correction)
@@ -128,7 +126,14 @@ class Projection:
     def set_margins(self, update: Vector, noise: Vector | None = None) -> None:
         """After remove_changes, let the sum of update and noise raise each probe's loss by its margin."""
         norm = compute_norm(total := update if noise is None else update + noise)
-        margins = norm * (MIN_MARGIN + self._curvature_margins * norm / math.sqrt(len(total)))
+        margins = np.full(len(self._directions), MIN_MARGIN * norm)
+        for index, direction in enumerate(self._directions):
+            if length := direction.omitted_length:
+                margins[index] += (
+                    ENCODER_CURVATURE_MARGIN * compute_norm(total[:length]) ** 2 / math.sqrt(length)
+                )
+            else:
+                margins[index] += CURVATURE_MARGIN * norm**2 / math.sqrt(len(total))
         self._add_corrections(update, margins if noise is None else margins - self._multiply_gradients(noise))
 
     def has_margins(self, update: Vector) -> bool:

@@ -12,7 +12,7 @@ class Verdict(Struct, frozen=True):
     rule_index: int = 0
     # The value that exceeded the rule's limit.
     measurement: float = 0.0
-    # If the update passed: its gain under each max_total_skill_gain rule, in units of 1e-9 loss.
+    # If the update passed: its gain under each of list_summed_rules, in units of 1e-9 loss.
     skill_gains: tuple[int, ...] = ()
 
 

@@ -5,18 +5,23 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from guildhall.accounting.entries import Status
+from guildhall.accounting.profiles import Rules, get_total_name, list_projected_rules
 from guildhall.accounting.steps.skill_totals import MemberTotals, advance_member_totals
 from guildhall.client import Client
 from guildhall.config import AgentConfig
+from guildhall.data.batch import Batch
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import ExpiredError
+from guildhall.formats.entries import Codec
+from guildhall.formats.weights import Vector
 from guildhall.learning.verdict import PASSED, Verdict
 from guildhall.member.profile_edits import validate_draft
 from guildhall.member.profile_file import ProfileDraft
 from guildhall.member.recomputation import UpdateRecomputer
-from guildhall.member.step_state import prefetch_step_states
+from guildhall.member.step_state import StepState, prefetch_step_states
 from guildhall.protection.key_streams import create_seed
 from guildhall.protection.noise_keys import NoiseKeyError
+from guildhall.protection.splitting import MAX_NOISE_DRAW_COUNT
 from guildhall.schemas import Entry
 
 
@@ -39,6 +44,8 @@ class Preview:
     forgone_credit: int = 0
     # Updates that were vetoed and pass the draft. They were never scored, so their credit is unknown.
     unscored_count: int = 0
+    # By skill, what the passing updates would gain on the held-out rows of each projected rule.
+    held_out_gains: dict[str, int] = field(default_factory=dict)
     # Entries that could not be evaluated, by cause.
     missing_node_counts: Counter[str] = field(default_factory=Counter)
     no_update_count: int = 0
@@ -94,11 +101,27 @@ def preview_draft(
         else:
             verdict = PASSED
             if len(batch):
-                update = recomputer.recompute_update(state, batch, _choose_noise_seed(recomputer, entry))
-                verdict = recomputer.evaluate_rules(state, update.values, draft.rules, batch, totals)
+                update = _build_draft_update(recomputer, entry, state, batch, draft.rules)
+                verdict = recomputer.evaluate_rules(state, update, draft.rules, batch, totals)
             totals = advance_member_totals(totals, draft.rules, verdict.skill_gains)
             preview.record_verdict(entry, verdict, len(batch))
+    preview.held_out_gains = {
+        rule.skill: totals.get(get_total_name(rule), 0) for rule in list_projected_rules(draft.rules)
+    }
     return preview
+
+
+def _build_draft_update(
+    recomputer: UpdateRecomputer, entry: Entry, state: StepState, batch: Batch, rules: Rules
+) -> Vector:
+    """Like a protected node, draw other noise until the rounding keeps the projection's margins."""
+    projection, noise_seed = recomputer.create_projection(state, rules), _choose_noise_seed(recomputer, entry)
+    for _ in range(MAX_NOISE_DRAW_COUNT):
+        update = recomputer.recompute_update(state, batch, noise_seed, projection).values
+        if not projection or state.codec != Codec.INT16_SHARES or projection.has_margins(update):
+            break
+        noise_seed = create_seed()
+    return update
 
 
 def _choose_noise_seed(recomputer: UpdateRecomputer, entry: Entry) -> bytes | None:

@@ -6,7 +6,14 @@ import msgspec
 
 from guildhall.accounting.control.events import SkillRegistered
 from guildhall.accounting.control.state import ControlState, validate_rules
-from guildhall.accounting.profiles import Profile, Rule, Rules, describe_rules, get_skill_names
+from guildhall.accounting.profiles import (
+    Profile,
+    Rule,
+    Rules,
+    describe_rules,
+    get_skill_names,
+    list_new_projections,
+)
 from guildhall.accounting.steps.schedule import compute_profile_interval
 from guildhall.client import Client
 from guildhall.errors import ConflictError, InvalidInputError, UnavailableError
@@ -105,7 +112,7 @@ def apply_draft(client: Client, draft: ProfileDraft, *, allow_removal: bool = Fa
             draft.base_version,
             draft.rules,
             uses_ticket=bool(removed_rules),
-            allows_signing=bool(removed_rules),
+            allows_signing=bool(removed_rules or list_new_projections(current.rules, draft.rules)),
         ).version
     elif current.rules:
         # This creates no version, but it supersedes a removal of rules that timed out and is still pending.

@@ -46,6 +46,14 @@ base_version = {base_version}
 # skill = "skill-name"
 # limit = 0.0
 
+# "Remove from each of our updates what makes the model better at this."
+# Keeps most of your pay, and needs your signing key. `guildhall profile leakage` shows what it still teaches.
+# [[rules]]
+# type = "max_skill_gain"
+# skill = "skill-name"
+# limit = 0.0
+# is_projected = true
+
 # "Not one of our updates may make the model better at this."
 # Most useful updates help every skill a little, so limit 0 can cost nearly all of your pay.
 # [[rules]]

@@ -7,7 +7,15 @@ from typing import NamedTuple
 import numpy as np
 
 from guildhall import schemas
-from guildhall.accounting.profiles import Rule, get_skill_names
+from guildhall.accounting.profiles import (
+    HELD_OUT_SUFFIX,
+    PROJECTION_SUFFIX,
+    Rule,
+    get_probe_name,
+    get_probe_names,
+    get_probe_skill,
+    list_projected_rules,
+)
 from guildhall.accounting.steps.noise_floor import count_floor_samples
 from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.client import Client
@@ -18,14 +26,16 @@ from guildhall.data.batch import Batch, decode_batch
 from guildhall.data.file_dataset import FileDataset
 from guildhall.data.sources import Dataset, DatasetChangedError
 from guildhall.errors import InvalidInputError
-from guildhall.formats.entries import Codec
+from guildhall.formats.entries import MAX_TOTAL_RULE_COUNT, Codec
 from guildhall.formats.versions import RECORD_FORMAT
 from guildhall.formats.weights import Vector
 from guildhall.learning.exclusion import count_tasks, list_excluded_tasks, omit_tasks
 from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.planner import derive_permutation_seed, derive_visit_seed, get_sample_indexes
+from guildhall.learning.projection import DirectionBuilder, HeldOutBaseline, Projection, split_probe
 from guildhall.learning.skill_baseline import (
     ProbeEvaluator,
+    ProbeResult,
     SkillBaseline,
     create_probe_evaluator,
     evaluate_probe,
@@ -83,6 +93,8 @@ class UpdateRecomputer:
         # Bounded by the sizes that the member's nodes reported and by the skills that its rules name.
         self._get_dataset = functools.cache(self._open_dataset)
         self._get_evaluator = functools.cache(self._create_evaluator)
+        # Holds the probes of a step's projection, which its rules need again.
+        self._get_result = functools.lru_cache(MAX_TOTAL_RULE_COUNT)(self._evaluate_probe)
 
     def read_visit(
         self, entry: schemas.Entry, state: StepState, rules: Sequence[Rule], *, is_draft: bool = False
@@ -114,7 +126,23 @@ class UpdateRecomputer:
             f"use the key that node_id={visit.node_id!r} had at that step"
         )
 
-    def recompute_update(self, state: StepState, batch: Batch, noise_seed: bytes | None) -> RecomputedUpdate:
+    def create_projection(self, state: StepState, rules: Sequence[Rule]) -> Projection | None:
+        if not (names := list(map(get_probe_name, list_projected_rules(rules)))):
+            return None
+        scale = compute_scale(state.inputs.policy, state.second_moment)
+        builder = DirectionBuilder(self._model, state.parent_weights, scale)
+        return Projection(
+            [
+                builder.create_direction(
+                    self._get_result(state, name).gradient, self._get_evaluator(name).batch.has_own_labels
+                )
+                for name in names
+            ]
+        )
+
+    def recompute_update(
+        self, state: StepState, batch: Batch, noise_seed: bytes | None, projection: Projection | None = None
+    ) -> RecomputedUpdate:
         step = state.step
         policy = state.inputs.policy
         seed_version = step.step if step.format_version == 1 else state.traversed_version
@@ -135,7 +163,14 @@ class UpdateRecomputer:
             updates = [updates[0].copy() for _ in biases]
         for update, bias in zip(updates, biases, strict=False):
             arguments = update, len(batch), state.discount, noise
-            create_update(builder, *arguments, codec=state.codec, int32_unit=state.unit, bias=bias)
+            create_update(
+                builder,
+                *arguments,
+                codec=state.codec,
+                int32_unit=state.unit,
+                bias=bias,
+                projection=projection,
+            )
         return RecomputedUpdate(*updates * (len(biases) // len(updates)))
 
     def list_other_roundings(
@@ -145,8 +180,7 @@ class UpdateRecomputer:
         if not (differences := update.rounded_up - update.rounded_down).any():
             return []
         directions = [update.values] + [
-            evaluate_probe(self._get_evaluator(skill), state.parent_weights).gradient
-            for skill in get_skill_names(rules)
+            self._get_result(state, name).gradient for name in get_probe_names(rules)
         ]
         return [
             np.where(sign * direction * differences > 0, update.rounded_up, update.rounded_down)
@@ -163,18 +197,23 @@ class UpdateRecomputer:
         skill_totals: MemberTotals,
     ) -> Verdict:
         # Downloaded first, because the filter would report a network failure as a rule error.
-        evaluators = {skill: self._get_evaluator(skill) for skill in get_skill_names(rules)}
+        evaluators = {name: self._get_evaluator(name) for name in get_probe_names(rules)}
 
-        def get_baseline(skill: str) -> SkillBaseline:
-            evaluator, weights = evaluators[skill], state.parent_weights
-            return SkillBaseline(evaluator, weights, evaluate_probe(evaluator, weights))
+        def get_baseline(name: str) -> SkillBaseline:
+            return SkillBaseline(evaluators[name], state.parent_weights, self._get_result(state, name))
 
-        context = RuleContext(get_baseline, count_tasks(self._model.spec, batch.tasks), skill_totals)
-        return evaluate_rules(update, rules, context)
+        def get_held_out(name: str) -> HeldOutBaseline:
+            evaluator = self._get_evaluator(get_probe_skill(name) + HELD_OUT_SUFFIX)
+            return HeldOutBaseline(evaluator, state.parent_weights, self._get_result(state, name).head)
 
-    def compute_directional_error(self, state: StepState, update: Vector, skill: str) -> float:
-        """Bound the error of a change that a protected node computed from skill's 8-bit gradient."""
-        result = evaluate_probe(self._get_evaluator(skill), state.parent_weights)
+        task_counts = count_tasks(self._model.spec, batch.tasks)
+        return evaluate_rules(
+            update, rules, RuleContext(get_baseline, task_counts, skill_totals, get_held_out)
+        )
+
+    def compute_directional_error(self, state: StepState, update: Vector, probe_name: str) -> float:
+        """Bound the error of a change that a protected node computed from a probe's 8-bit gradient."""
+        result = self._get_result(state, probe_name)
         level_size = choose_level_size(result.gradient, result.gradient_norm, is_precise=False)
         return compute_product_error(level_size, result.gradient_norm) * float(np.linalg.norm(update))
 
@@ -212,7 +251,15 @@ class UpdateRecomputer:
     def _open_dataset(self, node_id: str, sample_count: int, digest: str) -> Dataset | None:
         return find_recorded_dataset(self._configs[node_id], sample_count, digest)
 
-    def _create_evaluator(self, skill: str) -> ProbeEvaluator:
+    def _evaluate_probe(self, state: StepState, name: str) -> ProbeResult:
+        return evaluate_probe(self._get_evaluator(name), state.parent_weights)
+
+    def _create_evaluator(self, name: str) -> ProbeEvaluator:
+        """name is a skill's, with PROJECTION_SUFFIX or HELD_OUT_SUFFIX for a part of its probe."""
+        if name != (skill := get_probe_skill(name)):
+            parts = split_probe(self._get_evaluator(skill).batch)
+            part = parts.projection if name.endswith(PROJECTION_SUFFIX) else parts.held_out
+            return create_probe_evaluator(self._model, part)
         probe = self._client.download_probe(skill, self._first_version)
         return create_probe_evaluator(self._model, decode_batch(probe))
 

@@ -17,7 +17,7 @@ from guildhall.schemas import Entry, Step, StepInputs
 PREFETCH_STEP_COUNT = 4
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclass(frozen=True, kw_only=True, eq=False)
 class StepState:
     step: Step
     inputs: StepInputs

@@ -7,7 +7,7 @@ from itertools import zip_longest
 import numpy as np
 
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Status
-from guildhall.accounting.profiles import DenyAll, Rules, SkillRule
+from guildhall.accounting.profiles import DenyAll, Rules, SkillRule, get_probe_name
 from guildhall.accounting.steps.fingerprints import Fingerprinter
 from guildhall.accounting.steps.noise_floor import SAMPLE_WEIGHT, compute_noise_terms
 from guildhall.client import Client
@@ -86,9 +86,10 @@ def _check_update(
         detail = f"recorded excluded_count={visit.excluded_count}; recomputed {excluded_count}"
         return [Check("data", "failed", f"{detail} of sample_count={visit.sample_count}")]
     try:
-        update = recomputer.recompute_update(state, batch, recomputer.derive_noise_seed(entry))
+        noise_seed = recomputer.derive_noise_seed(entry)
     except NoiseKeyError as error:
         return [Check("noise", "failed", str(error))]
+    update = recomputer.recompute_update(state, batch, noise_seed, recomputer.create_projection(state, rules))
 
     def recompute_verdict(values: Vector) -> Verdict:
         totals = state.inputs.skill_totals
@@ -106,7 +107,7 @@ def _check_update(
         and verdict.status == Status.VETOED
         and isinstance(rule := rules[verdict.rule_index], SkillRule)
     ):
-        tolerance += recomputer.compute_directional_error(state, update.values, rule.skill)
+        tolerance += recomputer.compute_directional_error(state, update.values, get_probe_name(rule))
     checks = [
         Check("data", "ok", f"{len(batch)} samples of node_id={visit.node_id}, which is unchanged"),
         _check_verdict(entry, verdict, tolerance),

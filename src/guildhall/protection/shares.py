@@ -22,15 +22,19 @@ def create_share_context(
     row_count: int,
     discount: int,
     min_member_count: int,
+    projection_key: bytes = b"",
 ) -> ShareContext:
+    terms = compute_noise_terms(spec, row_count, discount)
     share_format = choose_share_format(learning_rate, batch_size, row_count, discount)
     return ShareContext(
         member_index,
-        *compute_noise_terms(spec, row_count, discount),
+        terms.weight,
+        terms.floor,
         compute_deviation(learning_rate, batch_size) / share_format.step_unit,
         share_format.unit_multiple,
         share_format.noise_deviation,
         min_member_count,
+        projection_key,
     )
 
 

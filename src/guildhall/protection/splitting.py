@@ -4,10 +4,12 @@ from collections.abc import Callable
 
 from guildhall.accounting.entries import Status
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.profiles import compute_projection_key
 from guildhall.accounting.steps.noise_floor import count_floor_samples
 from guildhall.codecs.shares import compute_step_unit, subtract_mask
 from guildhall.formats.entries import DISCOUNT_SCALE, Codec
 from guildhall.formats.weights import Vector
+from guildhall.learning.projection import Projection
 from guildhall.learning.update import UpdateBuilder
 from guildhall.learning.verdict import Verdict
 from guildhall.protection.key_streams import create_seed, expand_mask_bits
@@ -18,6 +20,9 @@ from guildhall.protection.shares import create_share_context
 from guildhall.protection.updates import UpdateNoise, create_update
 from guildhall.wire.agent_messages import ShareReply, ShareRequest, VetoReply
 from guildhall.wire.step_messages import StepKey
+
+# Rounding keeps each of a projection's up to four margins with a probability of at least a half.
+MAX_NOISE_DRAW_COUNT = 64
 
 
 class ShareSplitter:
@@ -37,8 +42,9 @@ class ShareSplitter:
         gradient: Vector,
         row_count: int,
         evaluate_rules: Callable[[Vector], Verdict],
+        projection: Projection | None = None,
     ) -> ShareReply | VetoReply:
-        """Overwrite gradient with its update, and split that if it passes evaluate_rules.
+        """Split the update of gradient if it passes evaluate_rules. This may overwrite gradient.
 
         Raises PermissionDeniedError unless the pinned custodian_key has signed the request's session key.
         """
@@ -47,12 +53,16 @@ class ShareSplitter:
         step = StepKey(request.visit.identity.epoch, request.visit.identity.step)
         # The rules decide on the rounded update with its noise, because that is the one that is applied. The
         # custodian adds the same noise to its share.
-        seed = create_noise_seed(self._noise_key)
-        noise = UpdateNoise(seed.seed, step, request.member_index, count_floor_samples(self._spec, row_count))
-        norms, units = create_update(
-            builder, gradient, row_count, request.discount, noise, codec=Codec.INT16_SHARES
-        )
-        verdict = evaluate_rules(gradient)
+        for _ in range(MAX_NOISE_DRAW_COUNT):
+            seed, update = create_noise_seed(self._noise_key), gradient.copy() if projection else gradient
+            floor_count = count_floor_samples(self._spec, row_count)
+            noise = UpdateNoise(seed.seed, step, request.member_index, floor_count)
+            arguments = builder, update, row_count, request.discount, noise
+            norms, units = create_update(*arguments, codec=Codec.INT16_SHARES, projection=projection)
+            # This depends only on the rounding errors, which the noise makes independent of the data.
+            if not projection or projection.has_margins(update):
+                break
+        verdict = evaluate_rules(update)
         if verdict.status != Status.APPLIED:
             measurement = verdict.measurement if verdict.status == Status.VETOED else None
             return VetoReply(request.visit, row_count, seed.nonce, verdict.rule_index, measurement)
@@ -64,6 +74,7 @@ class ShareSplitter:
             row_count=row_count,
             discount=request.discount,
             min_member_count=self._min_member_count,
+            projection_key=compute_projection_key(request.profile.rules, request.profile.probes),
         )
         unit = compute_step_unit(request.learning_rate, request.batch_size) * context.unit_multiple
         norm = norms.total * (1 - request.discount / DISCOUNT_SCALE) / unit

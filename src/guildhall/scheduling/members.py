@@ -8,7 +8,7 @@ import numpy as np
 from guildhall.accounting.control.quotas import allocate_batch
 from guildhall.accounting.control.state import ControlState, Member, list_changed_members
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.profiles import get_skill_names
+from guildhall.accounting.profiles import get_probe_names
 from guildhall.accounting.steps.schedule import (
     compute_profile_interval,
     count_probe_samples,
@@ -53,7 +53,7 @@ class MemberTable:
             self.intervals[index] = is_visited * compute_profile_interval(control, rules)
             self.rule_counts[index] = len(rules)
             self.probe_counts[index] = count_probe_samples(control, rules)
-            self.skill_names[index] = get_skill_names(rules) if member.is_enrolled else set()
+            self.skill_names[index] = get_probe_names(rules) if member.is_enrolled else set()
             for node in member.nodes.values():
                 self.node_member_indexes[node.index] = index
                 self.node_sample_counts[node.index] = node.sample_count

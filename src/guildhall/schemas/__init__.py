@@ -288,7 +288,8 @@ class Entry(Struct, frozen=True, kw_only=True, gc=False):
     fingerprint: list[float] | None
     rule_index: int | None
     measurement: float | None
-    # The gain under each max_total_skill_gain rule, in profile order and score units. Empty if all are 0.
+    # The gain under each max_total_skill_gain rule, and on the held-out rows of each projected rule, in
+    # profile order and score units. Empty if all are 0.
     skill_gains: tuple[int, ...] = ()
     # The thousandths by which the pay rules shrank the update.
     discount: int = 0
@@ -424,7 +425,17 @@ class StepInputs(Struct, frozen=True, kw_only=True):
     member: MemberInfo
     rules: Rules
     # The nonzero totals of max_total_skill_gain rules before the step, by skill and in score units.
+    # A projected rule's is under "SKILL/held-out"; see HeldOutGains.
     skill_totals: MemberTotals = {}
+
+
+class HeldOutGains(Struct, frozen=True):
+    """What a member's applied updates before model_version have taught in spite of its projected rules."""
+
+    model_version: int
+    # By skill and in score units: the updates' summed gain, since the rule was added, on the probe's rows
+    # that the projection never uses. It is negative if they have raised the loss of those rows.
+    gains: dict[str, int]
 
 
 class TokenInfo(Struct, frozen=True):

@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from guildhall.accounting.profiles import Rule
 from guildhall.accounting.records import ScoringSubset
@@ -24,8 +24,16 @@ from guildhall.learning.label_products import (
     run_control_visits,
 )
 from guildhall.learning.linear_heads import Features, Head, OwnLabelProbe, compute_features
+from guildhall.learning.projection import HeldOutBaseline, split_probe
 from guildhall.learning.sampling import Floats
-from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_head, evaluate_probe
+from guildhall.learning.skill_baseline import (
+    ProbeEvaluator,
+    ProbeResult,
+    SkillBaseline,
+    create_probe_evaluator,
+    evaluate_head,
+    evaluate_probe,
+)
 from guildhall.learning.step_scoring import (
     ScoringBaseline,
     UpdateScore,
@@ -48,6 +56,8 @@ class SharedProbe(NamedTuple):
 
     samples: Shared[Batch]
     result: Shared[ProbeResult]
+    # Set if samples is the projection's part of it.
+    whole_probe: Shared[Batch] | None = None
 
 
 class SharedBaseline(NamedTuple):
@@ -170,7 +180,8 @@ def evaluate_skill_rule(
         baseline = create_skill_baseline(model, parent, probe)
         return _MeasuredCheck(baseline) if is_direction_checked else baseline
 
-    return evaluate_rule(update.value, rule, rule_index, RuleContext(get_baseline, {}, skill_totals))
+    context = RuleContext(get_baseline, {}, skill_totals, lambda _: _get_held_out(model, parent, probe))
+    return evaluate_rule(update.value, rule, rule_index, context)
 
 
 def sketch_pool(model: FlatModel, state: Shared[ModelState], pool: Shared[Batch], step: int) -> bytes:
@@ -214,6 +225,17 @@ def _get_evaluator(model: FlatModel, samples: Shared[Batch], rows: range) -> Los
 @functools.lru_cache(MAX_CACHED_EVALUATORS)
 def _get_own_label_probe(model: FlatModel, samples: Shared[Batch]) -> OwnLabelProbe:
     return OwnLabelProbe(model, _copy_samples(samples, slice(None)))
+
+
+@functools.lru_cache(MAX_CACHED_EVALUATORS)
+def _get_held_out_evaluator(model: FlatModel, whole_probe: Shared[Batch]) -> ProbeEvaluator:
+    return create_probe_evaluator(model, split_probe(_copy_samples(whole_probe, slice(None))).held_out)
+
+
+@functools.lru_cache(MAX_CACHED_EVALUATORS)
+def _get_held_out(model: FlatModel, parent: Shared[ModelState], probe: SharedProbe) -> HeldOutBaseline:
+    evaluator = _get_held_out_evaluator(model, cast(Shared[Batch], probe.whole_probe))
+    return HeldOutBaseline(evaluator, parent.value.weights, probe.result.value.head)
 
 
 @functools.lru_cache(MAX_CACHED_SCORERS)

@@ -27,9 +27,12 @@ async def pack_probe(scoring: ScoringService, probe: SharedProbe, step: int) -> 
     """Return an EvaluatedProbe in MessagePack, or None if the job fails. Raises ExpiredHandleError."""
     multiplication_count = len(probe.samples.value) * scoring.sample_multiplication_count
     is_precise = multiplication_count > MAX_FALLBACK_MULTIPLICATIONS * scoring.model.parameter_count
+    # A projection turns the gradient's errors into the update's, which its member must be able to recompute.
+    is_precise |= probe.whole_probe is not None
+    samples = probe.whole_probe or probe.samples
     try:
         shared = await scoring.queue.run_shared_job(
-            Priority.URGENT, pack_probe_result, *probe, step, is_precise
+            Priority.URGENT, pack_probe_result, samples, probe.result, step, is_precise
         )
     except (ExpiredHandleError, UnavailableError):
         raise

@@ -5,6 +5,7 @@ import functools
 import logging
 
 from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.profiles import PROJECTION_SUFFIX, get_probe_skill
 from guildhall.data.batch import FITTED_ROW, Batch
 from guildhall.dataplane.arena import ExpiredHandleError, Shared
 from guildhall.dataplane.models import ModelState
@@ -35,6 +36,7 @@ class HostProbes:
     ) -> SharedProbe | None:
         """Return None if the probe cannot be evaluated, which blocks the updates of members that name skill.
 
+        skill is a result of get_probe_name. A projection needs the exact gradient, so its part has no owner.
         owner is from ProbeExchange.assign_owners. It must call this even if none of its members names skill.
         The evaluation is divided into at least job_count jobs, if the probe has enough samples.
         """
@@ -55,7 +57,11 @@ class HostProbes:
         received: ProbeResult | None = None,
     ) -> SharedProbe | None:
         try:
-            samples = await self._scoring.load_asset(control.skills[skill].probe)
+            digest = control.skills[get_probe_skill(skill)].probe
+            samples = await self._scoring.load_asset(digest)
+            if skill.endswith(PROJECTION_SUFFIX):
+                part = await self._scoring.load_asset(digest + PROJECTION_SUFFIX)
+                return SharedProbe(part, await self._evaluate_probe(parent, part, job_count), samples)
             if received:
                 return SharedProbe(samples, self._scoring.arena.share_value(received))
             return SharedProbe(samples, await self._evaluate_probe(parent, samples, job_count))

@@ -5,12 +5,13 @@ import functools
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from guildhall.accounting.entries import Status
-from guildhall.accounting.profiles import MaxTotalSkillGain, Rule, SkillRule
+from guildhall.accounting.profiles import MaxTotalSkillGain, Rule, SkillRule, get_probe_name
 from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
 from guildhall.formats.weights import Vector
 from guildhall.learning.filter import RuleContext, combine_verdicts, evaluate_rule
+from guildhall.learning.projection import DirectionBuilder, ProbeDirection
 from guildhall.learning.skill_baseline import DirectionalCheck, SkillBaseline
 from guildhall.learning.verdict import Verdict
 from guildhall.scoring.jobs import SharedProbe, create_skill_baseline, evaluate_skill_rule
@@ -21,6 +22,8 @@ from guildhall.scoring.service import ScoringService
 EvaluateRules = Callable[
     [Shared[Vector], Sequence[Rule], Mapping[str, int], MemberTotals], Awaitable[Verdict]
 ]
+# The signature of RuleEvaluator.receive_direction.
+ReceiveDirection = Callable[[str, DirectionBuilder], Awaitable[ProbeDirection | None]]
 
 
 class RuleEvaluator:
@@ -35,13 +38,22 @@ class RuleEvaluator:
         parent: Shared[ModelState],
         receive_probe: Callable[[str], asyncio.Future[SharedProbe | None]],
     ) -> None:
-        """receive_probe is called at most once per skill. Its result is None if the evaluation failed."""
+        """receive_probe is called at most once per name. Its result is None if the evaluation failed."""
         self._model = scoring.model
         self._queue = scoring.queue
         self._parent = parent
         self._receive_probe = functools.cache(receive_probe)
         self._probes: dict[str, SharedProbe] = {}
         self._baselines: dict[str, SkillBaseline] = {}
+        self._directions: dict[str, ProbeDirection] = {}
+
+    async def receive_direction(self, probe_name: str, builder: DirectionBuilder) -> ProbeDirection | None:
+        """Return None if the probe has failed, in which case evaluate_rules withholds the update."""
+        if (probe := await self._receive_probe(probe_name)) and probe_name not in self._directions:
+            gradient, has_own_labels = probe.result.value.gradient, probe.samples.value.has_own_labels
+            self._directions[probe_name] = builder.create_direction(gradient, has_own_labels)
+            self._probes[probe_name] = probe
+        return self._directions.get(probe_name)
 
     async def evaluate_rules(
         self,
@@ -73,9 +85,11 @@ class RuleEvaluator:
 
     async def _create_checks(self, rule: Rule) -> dict[str, DirectionalCheck]:
         """Return the check of rule's skill. It is absent if rule names none or its probe has failed."""
-        if not (isinstance(rule, SkillRule) and (probe := await self._receive_probe(rule.skill))):
+        if not isinstance(rule, SkillRule):
             return {}
-        if rule.skill not in self._probes:
-            self._probes[rule.skill] = probe
-            self._baselines[rule.skill] = create_skill_baseline(self._model, self._parent, probe)
-        return {rule.skill: DirectionalCheck(self._baselines[rule.skill])}
+        if not (probe := await self._receive_probe(name := get_probe_name(rule))):
+            return {}
+        if name not in self._baselines:
+            self._probes[name] = probe
+            self._baselines[name] = create_skill_baseline(self._model, self._parent, probe)
+        return {name: DirectionalCheck(self._baselines[name])}

@@ -229,7 +229,7 @@ class LocalRequest(FirstRequest, frozen=True):
 class EvaluatedProbe(Struct, frozen=True):
     """A skill's encoded samples, and their ProbeResult at the request's weights."""
 
-    # Empty if the node's previous ShareRequest had the same probe.
+    # Always the whole probe. Empty if the node's previous ShareRequest had the same probe.
     samples: bytes
     # Of float64.
     sample_losses: bytes
@@ -254,7 +254,7 @@ class ShareRequest(FirstRequest, frozen=True):
     epsilon: float
     discount: int
     skill_totals: dict[str, int]
-    # By skill. One is missing if its evaluation failed.
+    # By get_probe_name. One is missing if its evaluation failed.
     probes: dict[str, EvaluatedProbe]
     # The description of the backend that evaluated them.
     backend: str

@@ -36,10 +36,12 @@ class ShareContext(Struct, frozen=True, array_like=True):
     unit_multiple: Annotated[int, Meta(ge=1, le=1 << 15)]
     noise_deviation: Annotated[float, Meta(ge=0, le=1 << 9)]
     min_member_count: int
+    # See NoiseTerms.
+    projection_key: Annotated[bytes, Meta(max_length=32)] = b""
 
     @property
     def terms(self) -> NoiseTerms:
-        return NoiseTerms(self.noise_weight, self.floor_weight)
+        return NoiseTerms(self.noise_weight, self.floor_weight, self.projection_key)
 
 
 class Basis(Struct, frozen=True):

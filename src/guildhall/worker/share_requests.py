@@ -7,7 +7,7 @@ from typing import cast
 from msgspec.structs import replace
 
 from guildhall.accounting.control.state import Member
-from guildhall.accounting.profiles import get_skill_names
+from guildhall.accounting.profiles import get_probe_names, get_probe_skill
 from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.backends.selection import get_backend
 from guildhall.models.flat import FlatModel
@@ -34,7 +34,7 @@ class ShareRequests:
         self._receive_probe = receive_probe
         # By member index.
         self._skills: dict[int, Set[str]] = {}
-        # By skill. A result is None if the evaluation failed.
+        # By probe name. A result is None if the evaluation failed.
         self._probes: dict[str, asyncio.Future[EvaluatedProbe | None]] = {}
 
     def send_model(self, session: AgentSession) -> None:
@@ -43,7 +43,7 @@ class ShareRequests:
 
     def request_probes(self, members: Iterable[Member]) -> Iterable[asyncio.Future[EvaluatedProbe | None]]:
         """Call this before the methods below."""
-        self._skills = {member.index: get_skill_names(member.profile.rules) for member in members}
+        self._skills = {member.index: get_probe_names(member.profile.rules) for member in members}
         self._probes = {
             skill: self._receive_probe(skill) for skill in sorted(set().union(*self._skills.values()))
         }
@@ -61,7 +61,7 @@ class ShareRequests:
         index, message, policy = request.member.index, self._plan.message, self._plan.control.policy
         skills = sorted(self._skills[index])
         probes = {skill: probe for skill in skills if (probe := self._probes[skill].result())}
-        digests = {skill: request.profile.probes[skill] for skill in probes}
+        digests = {skill: request.profile.probes[get_probe_skill(skill)] for skill in probes}
         for skill, digest in digests.items():
             if digest in session.probe_digests:
                 probes[skill] = replace(probes[skill], samples=b"")

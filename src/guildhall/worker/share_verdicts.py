@@ -3,7 +3,7 @@
 from typing import cast
 
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.profiles import VETO_REASONS, Rules, list_total_rules
+from guildhall.accounting.profiles import VETO_REASONS, Rules, list_summed_rules
 from guildhall.accounting.steps.skill_totals import MemberTotals, get_allowed_gain
 from guildhall.errors import InvalidInputError
 from guildhall.learning.verdict import Verdict
@@ -18,7 +18,7 @@ def read_verdict(reply: ProtectedReply, rules: Rules, skill_totals: MemberTotals
         if reply.measurement is None:
             return Verdict(Status.SKIPPED, Reason.RULE_ERROR, index)
         return Verdict(Status.VETOED, VETO_REASONS[type(rules[index])], index, reply.measurement)
-    allowed_gains = [get_allowed_gain(rule, skill_totals) for rule in list_total_rules(rules)]
+    allowed_gains = [get_allowed_gain(rule, skill_totals) for rule in list_summed_rules(rules)]
     gains = cast(ShareReply, reply).skill_gains
     if len(gains) != len(allowed_gains) or any(map(int.__gt__, gains, allowed_gains)):
         raise InvalidInputError(f"skill_gains={gains}; the pinned profile has {allowed_gains=}")

@@ -132,6 +132,7 @@ class ShareCollector:
             row_count=row_count,
             discount=self._plan.discounts[member.index],
             min_member_count=min_member_count,
+            projection_key=self._control.compute_projection_key(member),
         )
         self._unsent_shares.append(_ReceivedShare(share, context, reply.sealed_seed, row_count, verdict))
         if len(self._unsent_shares) >= compute_group_size(len(share)):

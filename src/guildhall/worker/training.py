@@ -211,7 +211,14 @@ class EpochTrainer:
                 components.scoring.model,
                 lambda skill: self._start_task(self._receive_packed_probe(plan.step, skill)),
             )
-        updates = ShardUpdates(plan, parent.value, evaluator.evaluate_rules, components.passes, shares)
+        updates = ShardUpdates(
+            plan,
+            parent.value,
+            evaluator.evaluate_rules,
+            components.passes,
+            shares,
+            evaluator.receive_direction,
+        )
         self._collector = GradientCollector(
             self.shard,
             parent,

@@ -13,13 +13,15 @@ from guildhall.testing.simulator.environment import _CONSTANTS
 from guildhall.testing.simulator.faults import PAIRS, Fault, Phase
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.testing.simulator.occurrences import Occurrence
-from guildhall.testing.simulator.run import draw_shape, run_seed
+from guildhall.testing.simulator.run import draw_shape, run_protected_seed, run_seed
 from tests.support.commands import run_guildhall
 
 SEEDS_PER_TEST = 70
 # These seeds have no nodes with noise. test_custodian.py requires each of these from the seeds that do.
 NOISE_OCCURRENCES = {Occurrence.CUSTODIAN_NOISE, Occurrence.SERVICE_NOISE, Occurrence.UNMET_MEMBER_COUNT}
 NOISE_OCCURRENCES |= {Occurrence.MODEL_DELTA, Occurrence.INPUTS_MISSING}
+# Nor have they projected rules, which the next test requires.
+NOISE_OCCURRENCES |= {Occurrence.PROJECTED_UPDATE}
 
 
 @pytest.mark.parametrize("first_seed", [0, SEEDS_PER_TEST])
@@ -32,6 +34,14 @@ def test_seeds_keep_every_guarantee_and_cover_every_fault_and_occurrence(first_s
     assert (
         set(sum((result.occurrences for result in results), Counter())) == set(Occurrence) - NOISE_OCCURRENCES
     )
+
+
+@pytest.mark.parametrize("run", [run_seed, run_protected_seed])
+def test_seeds_with_projected_rules_keep_every_guarantee(run):
+    results = [run(seed, has_projections=True) for seed in range(5)]
+
+    assert {result.seed: result.violation for result in results if result.violation} == {}
+    assert sum(result.occurrences[Occurrence.PROJECTED_UPDATE] for result in results)
 
 
 def test_half_of_the_seeds_fail_one_scorer_job_in_200():

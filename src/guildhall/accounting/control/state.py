@@ -22,14 +22,20 @@ from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
 from guildhall.accounting.pay.currencies import Currency, get_default_decimal_count, resolve_currency
 from guildhall.accounting.profiles import (
+    MIN_PROJECTED_SAMPLE_COUNT,
     ExcludeTask,
     MaxSkillLoss,
     Profile,
     Rule,
     SkillRule,
+    compute_projection_key,
     describe_rules,
     get_skill_names,
+    get_total_name,
+    list_new_projections,
+    list_projected_rules,
     list_relaxed_rules,
+    list_summed_rules,
     list_total_rules,
 )
 from guildhall.errors import (
@@ -162,6 +168,10 @@ class ControlState(Struct, frozen=True, kw_only=True):
         """Return the SHA-256 of the probe of each skill that rules name."""
         return {name: self.skills[name].probe for name in sorted(get_skill_names(rules))}
 
+    def compute_projection_key(self, member: Member) -> bytes:
+        rules = list_projected_rules(member.profile.rules)
+        return compute_projection_key(rules, self.get_probes(rules)) if rules else b""
+
     def get_profile_terms(self, member: Member) -> ProfileTerms:
         return ProfileTerms(
             cooperative=self.manifest.name,
@@ -271,6 +281,13 @@ def validate_rules(state: ControlState, member_id: str, rules: Sequence[Rule]) -
             f"the max_total_skill_gain rules have skills={total_skills}; "
             f"expected at most {MAX_TOTAL_RULE_COUNT} rules, each with a different skill"
         )
+    total_names = list(map(get_total_name, list_summed_rules(rules)))
+    if len(total_names) > min(MAX_TOTAL_RULE_COUNT, len(set(total_names))):
+        raise InvalidInputError(
+            f"the projected rules have skills={[rule.skill for rule in list_projected_rules(rules)]}; "
+            f"expected different skills, and at most {MAX_TOTAL_RULE_COUNT} projected and "
+            "max_total_skill_gain rules together"
+        )
     task_names = [task.name for task in state.manifest.model.tasks]
     for rule in rules:
         if isinstance(rule, ExcludeTask) and rule.task not in task_names:
@@ -284,6 +301,11 @@ def validate_rules(state: ControlState, member_id: str, rules: Sequence[Rule]) -
             raise InvalidInputError(
                 f"the probe of skill={rule.skill!r} is for an earlier model; "
                 "its owner must run `guildhall skill register` again"
+            )
+        if list_projected_rules([rule]) and skill.sample_count < MIN_PROJECTED_SAMPLE_COUNT:
+            raise InvalidInputError(
+                f"the probe of skill={rule.skill!r} has sample_count={skill.sample_count}; a projected rule "
+                f"needs at least {MIN_PROJECTED_SAMPLE_COUNT}, because it holds out a quarter of them"
             )
         if isinstance(rule, MaxSkillLoss) and skill.owner_id != member_id:
             raise InvalidInputError(
@@ -508,10 +530,12 @@ def _edit_profile(state: ControlState, change: events.ProfileEdited, effective_s
     validate_rules(state, member.member_id, change.rules)
     relaxed_rules = list_relaxed_rules(member.profile.rules, change.rules)
     if relaxed_rules and member.signed_profile and change.signed_profile is UNSET:
+        is_projection = relaxed_rules == list_new_projections(member.profile.rules, change.rules)
+        action = "switching on the projection of" if is_projection else "removing or relaxing"
         raise PermissionDeniedError(
-            f"removing or relaxing {describe_rules(relaxed_rules)} needs the signing key of "
+            f"{action} {describe_rules(relaxed_rules)} needs the signing key of "
             f"member_id={member.member_id!r}; use `guildhall profile apply`. Adding rules beside the "
-            "existing ones needs no key"
+            "existing ones needs no key, unless they are projected"
         )
     member = replace(member, profile=Profile(change.version, change.rules, effective_step))
     return _replace_member(state, _accept_signature(state, member, change.signed_profile, "edit"))

@@ -7,7 +7,8 @@ sample has SAMPLE_WEIGHT. Weights are integers, so all parties agree. See journa
 """
 
 import math
-from collections.abc import Collection, Iterable
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from guildhall.accounting.entries import Entries, Status
@@ -54,6 +55,9 @@ class NoiseTerms(NamedTuple):
 
     weight: int
     floor: int
+    # From compute_projection_key. A projected update has neither signal nor noise along its probes'
+    # gradients, so its noise hides only the updates with the same key.
+    projection_key: bytes = b""
 
 
 class SupplementWeights(NamedTuple):
@@ -94,9 +98,12 @@ def compute_weight(sample_count: int, discount: int = 0) -> int:
     return sample_count * (DISCOUNT_SCALE - discount) ** 2
 
 
-def compute_noise_terms(spec: ModelSpec, sample_count: int, discount: int) -> NoiseTerms:
+def compute_noise_terms(
+    spec: ModelSpec, sample_count: int, discount: int, projection_key: bytes = b""
+) -> NoiseTerms:
     floor_count = count_floor_samples(spec, sample_count)
-    return NoiseTerms(compute_weight(sample_count, discount), compute_weight(floor_count, discount))
+    weights = compute_weight(sample_count, discount), compute_weight(floor_count, discount)
+    return NoiseTerms(*weights, projection_key)
 
 
 def compute_deviation(learning_rate: float, batch_size: int, weight: int = SAMPLE_WEIGHT) -> float:
@@ -118,22 +125,24 @@ def compute_supplement_weights(
 ) -> SupplementWeights:
     """The service knows the noise of operator_terms, so that does not count toward the custodian's sum."""
     min_weight = max((terms.floor for terms in protected_terms), default=0) // MIN_SUPPLEMENT_DIVISOR
-    custodian_weight = max(_compute_shortfall(protected_terms, 0), min_weight)
-    protected_weight = custodian_weight + sum(terms.weight for terms in protected_terms)
-    service_weight = _compute_shortfall(operator_terms, protected_weight)
+    custodian_weight = max(_compute_shortfall(protected_terms), min_weight)
+    service_weight = _compute_shortfall(operator_terms, [*protected_terms, NoiseTerms(custodian_weight, 0)])
     # The protected sum is a multiple of the step's unit, so it hides no update with less noise than that.
     if protected_terms and any(0 < terms.weight < SAMPLE_WEIGHT for terms in operator_terms):
         service_weight = max(service_weight, SAMPLE_WEIGHT)
     return SupplementWeights(custodian_weight, service_weight)
 
 
-def derive_supplement_weights(spec: ModelSpec, entries: Entries) -> SupplementWeights:
-    """Return the supplementary noise that a step with entries requires."""
+def derive_supplement_weights(
+    spec: ModelSpec, entries: Entries, projection_keys: Mapping[int, bytes]
+) -> SupplementWeights:
+    """Return the supplementary noise that a step with entries requires. The keys are by member index."""
     noisy = entries[(entries["status"] == Status.APPLIED) & (entries["has_noise"] > 0)]
     terms: tuple[list[NoiseTerms], list[NoiseTerms]] = ([], [])
-    columns = noisy["is_protected"], count_used_samples(noisy), noisy["discount"]
-    for is_protected, sample_count, discount in zip(*(column.tolist() for column in columns), strict=True):
-        terms[not is_protected].append(compute_noise_terms(spec, sample_count, discount))
+    columns = noisy["member_index"], noisy["is_protected"], count_used_samples(noisy), noisy["discount"]
+    for index, is_protected, count, discount in zip(*(column.tolist() for column in columns), strict=True):
+        key = projection_keys.get(index, b"")
+        terms[not is_protected].append(compute_noise_terms(spec, count, discount, key))
     return compute_supplement_weights(*terms)
 
 
@@ -157,6 +166,12 @@ def count_admitted_members(min_member_counts: Iterable[int], other_member_count:
     return max((size for size, min_count in sizes if min_count <= size), default=other_member_count)
 
 
-def _compute_shortfall(terms: Collection[NoiseTerms], other_weight: int) -> int:
+def _compute_shortfall(terms: Collection[NoiseTerms], other_terms: Iterable[NoiseTerms] = ()) -> int:
+    """Return what the worst hidden of terms lacks of their highest floor. other_terms only add noise."""
+    weights = Counter[bytes]()
+    for each in (*terms, *other_terms):
+        weights[each.projection_key] += each.weight
+    shared_weight = weights.pop(b"", 0)
     floor = max((each.floor for each in terms), default=0)
-    return max(0, floor - other_weight - sum(each.weight for each in terms))
+    keys = {each.projection_key for each in terms}
+    return max(0, floor - shared_weight - min((weights[key] for key in keys), default=0))

@@ -24,6 +24,8 @@ class PinnedMembers:
         self.rows = np.zeros(0, _ROW_DTYPE)
         # By node index, with a last element of -1 for the indexes beyond them.
         self.node_member_indexes = np.full(1, -1)
+        # By member index.
+        self.projection_keys: dict[int, bytes] = {}
         self._control: ControlState | None = None
 
     def update_members(self, control: ControlState) -> None:
@@ -40,6 +42,7 @@ class PinnedMembers:
                 and find_reason_without_visit(control, member, step=0) == Reason.NONE
             )
             self.rows[member.index] = member.is_enrolled, member.profile.version, bool(rules), is_always_due
+            self.projection_keys[member.index] = control.compute_projection_key(member)
             self.node_member_indexes[[node.index for node in member.nodes.values()]] = member.index
 
 

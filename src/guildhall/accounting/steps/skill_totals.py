@@ -3,6 +3,8 @@
 A total belongs to a member and a skill. It persists while the profiles that the member's entries pin have a
 rule for that skill, whatever its limit, and is discarded by the first entry whose profile has none. Workers,
 orchestrators, replicas and the audit all derive it with advance_member_totals. See journal/task-rules.md.
+
+A projected rule has a total in the same way, which measures its held-out rows and limits nothing.
 """
 
 from collections.abc import Iterable, Sequence
@@ -11,30 +13,40 @@ import numpy as np
 
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Entries, Status
-from guildhall.accounting.profiles import MaxTotalSkillGain, Rule, list_total_rules
+from guildhall.accounting.profiles import (
+    MaxSkillGain,
+    MaxTotalSkillGain,
+    Rule,
+    get_total_name,
+    list_summed_rules,
+)
 from guildhall.errors import IntegrityError
 
 # A total never falls below this, so harm to a skill cannot pay for unbounded later gains. Stored ledgers
 # depend on the value.
 MIN_TOTAL = -SCORE_UNITS_PER_LOSS // 10
+# A held-out total stays within this in both directions, so that it fits 64 bits whatever a node reports.
+MAX_HELD_OUT_TOTAL = (1 << 63) - 1
 
-# By skill. A missing skill has total 0.
+# By get_total_name. A missing skill has total 0.
 MemberTotals = dict[str, int]
 # By member index. Neither level is mutated after construction.
 SkillTotals = dict[int, MemberTotals]
 
 
-def get_allowed_gain(rule: MaxTotalSkillGain, totals: MemberTotals) -> int:
+def get_allowed_gain(rule: MaxTotalSkillGain | MaxSkillGain, totals: MemberTotals) -> int:
     """Return the largest gain that rule allows the next update.
 
     If an edit lowered the limit below the total, this is 0: only updates that do not raise the total pass.
     """
+    if isinstance(rule, MaxSkillGain):
+        return MAX_HELD_OUT_TOTAL
     return max(0, round(rule.limit * SCORE_UNITS_PER_LOSS) - totals.get(rule.skill, 0))
 
 
 def name_gains(rules: Iterable[Rule], gains: Sequence[int]) -> dict[str, int]:
-    """Return the skill_gains of an entry or a Verdict under rules, by skill."""
-    return {rule.skill: gain for rule, gain in zip(list_total_rules(rules), gains, strict=False)}
+    """Return the skill_gains of an entry or a Verdict under rules, by get_total_name."""
+    return dict(zip(map(get_total_name, list_summed_rules(rules)), gains, strict=False))
 
 
 def advance_member_totals(totals: MemberTotals, rules: Iterable[Rule], gains: Sequence[int]) -> MemberTotals:
@@ -43,10 +55,11 @@ def advance_member_totals(totals: MemberTotals, rules: Iterable[Rule], gains: Se
     rules are those that the entry pinned. gains is the skill_gains of the entry or of its Verdict.
     """
     advanced = {}
-    for index, rule in enumerate(list_total_rules(rules)):
-        gain = gains[index] if gains else 0
-        if total := max(MIN_TOTAL, totals.get(rule.skill, 0) + gain):
-            advanced[rule.skill] = total
+    for index, rule in enumerate(list_summed_rules(rules)):
+        name, gain = get_total_name(rule), gains[index] if gains else 0
+        min_total = MIN_TOTAL if isinstance(rule, MaxTotalSkillGain) else -MAX_HELD_OUT_TOTAL
+        if total := min(max(min_total, totals.get(name, 0) + gain), MAX_HELD_OUT_TOTAL):
+            advanced[name] = total
     return advanced
 
 
@@ -72,7 +85,7 @@ def verify_skill_gains(step: int, totals: SkillTotals, control: ControlState, en
     columns = (rows[name].tolist() for name in ("member_index", "status", "skill_gains"))
     for index, status, gains in zip(*columns, strict=True):
         subject = f"step={step}: entry of member_id={members[index].member_id!r}"
-        rules = list_total_rules(members[index].profile.rules)
+        rules = list_summed_rules(members[index].profile.rules)
         if status != Status.APPLIED or any(gains[len(rules) :]):
             raise IntegrityError(f"{subject} has skill_gains={gains} with {status=} and {len(rules)} rules")
         for rule, gain in zip(rules, gains, strict=False):

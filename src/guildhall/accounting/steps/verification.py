@@ -89,7 +89,7 @@ def verify_entries(
     _verify_exclusions(record.step, entries, members)
     _verify_model_change(record, entries)
     _verify_lags(record, entries, control.policy)
-    _verify_supplementary_noise(record, entries, control)
+    _verify_supplementary_noise(record, entries, control, pinned)
 
 
 def verify_alignment(
@@ -139,11 +139,13 @@ def verify_fingerprints(
         )
 
 
-def _verify_supplementary_noise(record: StepRecord, entries: Entries, control: ControlState) -> None:
+def _verify_supplementary_noise(
+    record: StepRecord, entries: Entries, control: ControlState, pinned: PinnedMembers
+) -> None:
     """The entries determine its variance, so a step can neither stay below its floor nor add more."""
     manifest, expected = control.manifest, []
     if record.format_version >= 5:
-        weights = derive_supplement_weights(manifest.model, entries)._asdict()
+        weights = derive_supplement_weights(manifest.model, entries, pinned.projection_keys)._asdict()
         expected = [(source, weight) for source, weight in weights.items() if weight]
     if (actual := [(noise.source, noise.weight) for noise in record.supplementary_noise]) != expected:
         raise IntegrityError(

@@ -13,7 +13,7 @@ from guildhall.accounting.control.events import (
     SampleLimitChanged,
 )
 from guildhall.accounting.control.state import ControlState, Member, Node
-from guildhall.accounting.profiles import list_total_rules
+from guildhall.accounting.profiles import get_total_name, list_projected_rules, list_summed_rules
 from guildhall.api.access import PROFILE_READERS, READERS, STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, UrlNumber
@@ -68,13 +68,26 @@ async def get_step_inputs(context: RequestContext, member_id: str, step: UrlNumb
     pinned = await replicas.get_member_state(context.view.head, step + 1, member_id)
     rules = pinned.member.profile.rules
     skill_totals = {}
-    if list_total_rules(rules):
+    if list_summed_rules(rules):
         # The step itself may have pinned the member's admission.
         with contextlib.suppress(NotFoundError):
             skill_totals = (await replicas.get_member_state(context.view.head, step, member_id)).skill_totals
     return schemas.StepInputs(
         policy=pinned.policy, member=_describe_member(pinned.member), rules=rules, skill_totals=skill_totals
     )
+
+
+@group.add_operation("GET", "/v1/members/{member_id}/held-out-gains", PROFILE_READERS)
+async def get_held_out_gains(context: RequestContext, member_id: str) -> schemas.HeldOutGains:
+    """Return what the member's updates still teach under the projected rules of the latest committed step."""
+    context.view.control.get_member(member_id)
+    head, gains = context.view.head, {}
+    # No committed step may have pinned the member's admission yet.
+    with contextlib.suppress(NotFoundError):
+        state = await context.ledger.replicas.get_member_state(head, head.model_version, member_id)
+        rules = list_projected_rules(state.member.profile.rules)
+        gains = {rule.skill: state.skill_totals.get(get_total_name(rule), 0) for rule in rules}
+    return schemas.HeldOutGains(head.model_version, gains)
 
 
 # The long deadline lets the append resolve an unknown outcome, because the client cannot repeat the request.

@@ -2,7 +2,13 @@
 
 from guildhall.accounting.control import events
 from guildhall.accounting.control.state import ControlState
-from guildhall.accounting.profiles import DenyAll, list_relaxed_rules, list_total_rules
+from guildhall.accounting.profiles import (
+    DenyAll,
+    list_dropped_rules,
+    list_new_projections,
+    list_relaxed_rules,
+    list_total_rules,
+)
 
 
 def is_finite_restriction(control: ControlState, change: events.Change) -> bool:
@@ -15,7 +21,8 @@ def is_finite_restriction(control: ControlState, change: events.Change) -> bool:
             return node is not None and set(certificate_serials) < set(node.certificate_serials)
         case events.ProfileEdited(member_id, _, rules):
             current_rules = control.get_member(member_id).profile.rules
-            return set(current_rules) < set(rules) or DenyAll() in set(rules) - set(current_rules)
+            is_added = set(current_rules) < set(rules) and not list_new_projections(current_rules, rules)
+            return is_added or DenyAll() in set(rules) - set(current_rules)
     return False
 
 
@@ -25,7 +32,7 @@ def is_tighter_profile(control: ControlState, change: events.Change) -> bool:
         return False
     current_rules = control.get_member(change.member_id).profile.rules
     is_relaxed = list_relaxed_rules(current_rules, change.rules)
-    return not is_relaxed and bool(list_relaxed_rules(change.rules, current_rules))
+    return not is_relaxed and bool(list_dropped_rules(change.rules, current_rules))
 
 
 def is_veto(control: ControlState, change: events.Change) -> bool:
@@ -34,6 +41,6 @@ def is_veto(control: ControlState, change: events.Change) -> bool:
         return False
     # Removing such a rule discards its total, even under deny_all, so the rule would later allow more.
     total_rules = list_total_rules(control.get_member(change.member_id).profile.rules)
-    return not list_relaxed_rules(total_rules, change.rules) and (
+    return not list_dropped_rules(total_rules, change.rules) and (
         is_finite_restriction(control, change) or is_tighter_profile(control, change)
     )

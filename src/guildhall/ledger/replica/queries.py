@@ -1,6 +1,6 @@
 """Answers to read requests, and their cost."""
 
-from guildhall.accounting.profiles import list_total_rules
+from guildhall.accounting.profiles import list_summed_rules
 from guildhall.accounting.records import Head
 from guildhall.accounting.steps.balances import encode_balances
 from guildhall.errors import NotFoundError
@@ -80,7 +80,7 @@ def _read_member_state(history: History, model_version: int, member_id: str) -> 
     control = history.get_control(model_version)
     member = control.get_member(member_id)
     # The totals need a replay of the entries, and an entry without their rules discards them.
-    may_have_totals = not member.is_enrolled or list_total_rules(member.profile.rules)
+    may_have_totals = not member.is_enrolled or list_summed_rules(member.profile.rules)
     totals = history.get_state(model_version).skill_totals if may_have_totals else {}
     return messages.MemberState(control.policy, member, totals.get(member.index, {}))
 

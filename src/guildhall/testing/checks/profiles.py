@@ -17,6 +17,7 @@ from guildhall.accounting.steps.skill_totals import MIN_TOTAL
 from guildhall.schemas import ProfileEdit, ProfileReceipt
 from guildhall.testing.checks.evidence import Check, Evidence, Observation, find_regressions
 from guildhall.testing.checks.ledger import ExportedLedger, get_revision_order
+from guildhall.testing.checks.reference_projection import list_projected_skills, name_summed_rows
 
 MAX_STEPS_IN_FLIGHT = 50
 
@@ -59,7 +60,7 @@ def check_versions_come_from_accepted_edits(evidence: Evidence) -> Iterator[str]
 
 
 def check_relaxations_are_signed(evidence: Evidence) -> Iterator[str]:
-    """An edit of a member with keys that drops a rule or raises a limit needs a signature of its version."""
+    """An edit of a member with keys that drops a rule, raises a limit or adds a projection must be signed."""
     signing_keys: dict[str, str] = {}
     for _, change in evidence.ledger.select_changes(events.BaseChange):
         if isinstance(change, events.MemberKeysChanged):
@@ -70,6 +71,9 @@ def check_relaxations_are_signed(evidence: Evidence) -> Iterator[str]:
         limits = _get_limits(change.rules)
         is_relaxed = any(
             limits.get(name, np.inf) > limit for name, limit in _get_limits(previous.rules).items()
+        )
+        is_relaxed |= not set(list_projected_skills(change.rules)) <= set(
+            list_projected_skills(previous.rules)
         )
         if is_relaxed and not _is_signed(change, signing_keys[change.member_id]):
             yield f"{change} relaxes {previous} without the member's signature"
@@ -185,21 +189,19 @@ def check_statuses_agree_with_the_rules(evidence: Evidence) -> Iterator[str]:
 
 
 def replay_skill_totals(ledger: ExportedLedger, member_id: str) -> Iterator[dict[str, int]]:
-    """Yield, for each step, the total before it of each skill that the entry's profile limits."""
+    """Yield, for each step, the total before it of each skill that the entry's profile sums."""
     index = ledger.member_indexes[member_id]
-    rules = {version: list_total_rules(each.rules) for version, each in ledger.profiles[member_id].items()}
+    rules = {version: name_summed_rows(each.rules) for version, each in ledger.profiles[member_id].items()}
     if not any(rules.values()):
         yield from itertools.repeat({}, ledger.step_count)
         return
     totals: dict[str, int] = {}
     for entry, is_enrolled in zip(ledger.entries[:, index], ledger.entry_counts[:, index], strict=True):
         if is_enrolled:
-            totals = {
-                rule.skill: totals.get(rule.skill, 0) for rule in rules.get(entry["profile_version"], ())
-            }
+            totals = {name: totals.get(name, 0) for name in rules.get(entry["profile_version"], ())}
         yield dict(totals)
         for skill, gain in zip(totals, entry["skill_gains"].tolist(), strict=False):
-            totals[skill] = max(MIN_TOTAL, totals[skill] + gain)
+            totals[skill] += gain if skill.endswith("/held-out") else max(gain, MIN_TOTAL - totals[skill])
 
 
 def check_gains_stay_within_total_limits(evidence: Evidence) -> Iterator[str]:
@@ -209,7 +211,9 @@ def check_gains_stay_within_total_limits(evidence: Evidence) -> Iterator[str]:
         for step, totals in enumerate(replay_skill_totals(ledger, member_id)):
             entry = ledger.entries[step, index]
             rules = ledger.profiles[member_id].get(entry["profile_version"], Profile()).rules
-            for rule, gain in zip(list_total_rules(rules), entry["skill_gains"].tolist(), strict=False):
+            gains = dict(zip(name_summed_rows(rules), entry["skill_gains"].tolist(), strict=False))
+            for rule in list_total_rules(rules):
+                gain = gains[rule.skill]
                 if gain > 0 and (total := totals[rule.skill] + gain) > round(
                     rule.limit * SCORE_UNITS_PER_LOSS
                 ):

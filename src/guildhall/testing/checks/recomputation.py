@@ -39,6 +39,7 @@ from guildhall.testing.checks.reference_entries import (
 )
 from guildhall.testing.checks.reference_noise import NoiseChecker
 from guildhall.testing.checks.reference_own_labels import HeadBaseline
+from guildhall.testing.checks.reference_projection import Projections, list_projected_skills, split_probe
 from guildhall.testing.checks.reference_rounding import (
     Alternatives,
     find_changed_elements,
@@ -118,7 +119,19 @@ def _check_noise(evidence: Evidence) -> Iterator[str]:
     ledger = evidence.ledger
     checker = NoiseChecker(ledger.creation.manifest.model, _derive_noise_keys(evidence))
     for step in range(evidence.workload.preloaded_step_count, ledger.step_count):
-        yield from checker.check_step(ledger.steps[step], ledger.entries[step])
+        yield from checker.check_step(
+            ledger.steps[step], ledger.entries[step], _list_projections(ledger, step)
+        )
+
+
+def _list_projections(ledger: ExportedLedger, step: int) -> Projections:
+    """Only updates with noise are included."""
+    rows = ledger.entries[step][ledger.entries[step]["has_noise"] > 0]
+    return {
+        index: frozenset(list_projected_skills(profile.rules))
+        for index, version in rows[["member_index", "profile_version"]].tolist()
+        if (profile := ledger.profiles[ledger.member_ids[index]].get(version))
+    }
 
 
 def _derive_noise_keys(evidence: Evidence) -> dict[int, bytes]:
@@ -174,7 +187,9 @@ class Recomputation:
 
     def _advance_second_moment(self, step: int, second_moment: Vector64, change: Vector64) -> Vector64:
         ledger, record, policy = self._ledger, self._ledger.steps[step], self._ledger.policies[step]
-        factors = compute_moment_factors(ledger.creation.manifest.model, record, ledger.entries[step])
+        factors = compute_moment_factors(
+            ledger.creation.manifest.model, record, ledger.entries[step], _list_projections(ledger, step)
+        )
         optimizer = OptimizerStep(policy, record.learning_rate, second_moment)
         return optimizer.advance_second_moment(change, *factors)
 
@@ -299,6 +314,10 @@ def create_step_inputs(
     sample_weights = factors * list_sample_weights(record, len(validation_set))
     half_weights = factors * list_half_weights(record, len(validation_set))
     skills = (skill for _, skill in ledger.select_changes(events.SkillRegistered))
+    probes = {skill.name: decode_batch(ledger.assets[skill.probe]) for skill in skills}
+    edits = (edit for _, edit in ledger.select_changes(events.ProfileEdited))
+    for skill in {skill for edit in edits for skill in list_projected_skills(edit.rules)}:
+        probes |= split_probe(skill, probes[skill])
 
     def create_probe_baseline(probe: Batch) -> LossBaseline | HeadBaseline:
         return HeadBaseline(manifest.model, weights, probe) if probe.tasks[0] < 0 else create_baseline(probe)
@@ -316,11 +335,13 @@ def create_step_inputs(
             if subset
             else None
         ),
-        probes={
-            skill.name: create_probe_baseline(decode_batch(ledger.assets[skill.probe])) for skill in skills
-        },
+        probes={name: create_probe_baseline(probe) for name, probe in probes.items()},
         supplementary_noise=optimizer.compute_supplement(
-            manifest.model, record, ledger.entries[step], _derive_noise_keys(evidence)
+            manifest.model,
+            record,
+            ledger.entries[step],
+            _derive_noise_keys(evidence),
+            _list_projections(ledger, step),
         ),
     )
 

@@ -8,6 +8,7 @@ from guildhall.accounting.entries import Entries, Status
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.records import StepRecord
 from guildhall.protection.noise_keys import find_noise_seed
+from guildhall.testing.checks.reference_projection import NO_PROJECTIONS, Projections
 from guildhall.testing.checks.reference_training import count_supplement_samples
 
 
@@ -19,7 +20,9 @@ class NoiseChecker:
         self._noise_keys = noise_keys
         self._nonces: set[bytes] = set()
 
-    def check_step(self, record: StepRecord, entries: Entries) -> Iterator[str]:
+    def check_step(
+        self, record: StepRecord, entries: Entries, projections: Projections = NO_PROJECTIONS
+    ) -> Iterator[str]:
         """Describe each violation. A nonce must also differ from those of all earlier calls."""
         step = record.step
         needs_noise = np.isin(entries["node_index"], list(self._noise_keys)) & (entries["sample_count"] > 0)
@@ -36,7 +39,9 @@ class NoiseChecker:
                 yield f"{subject} is repeated"
             self._nonces.add(nonce)
         counts = zip(
-            ("custodian", "service"), count_supplement_samples(self._spec, record, entries), strict=True
+            ("custodian", "service"),
+            count_supplement_samples(self._spec, record, entries, projections),
+            strict=True,
         )
         expected = [(source, round(count * 10**6)) for source, count in counts if count]
         if (actual := [(each.source, each.weight) for each in record.supplementary_noise]) != expected:

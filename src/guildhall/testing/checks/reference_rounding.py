@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.profiles import MaxSkillLoss, MaxUpdateNorm, Rule, SkillRule
+from guildhall.testing.checks.reference_projection import name_deciding_rows
 from guildhall.testing.checks.reference_training import Baseline, Vector64
 
 BLOCK_LENGTH = 64
@@ -57,7 +58,7 @@ class Alternatives(NamedTuple):
     ) -> float:
         """Like reduce_error, for a result of measure_excess."""
         if isinstance(rule, SkillRule):
-            probe, sign = get_probe(rule.skill), -1 if isinstance(rule, MaxSkillLoss) else 1
+            probe, sign = get_probe(name_deciding_rows(rule)), -1 if isinstance(rule, MaxSkillLoss) else 1
             # The excess is that of either the directional or the measured gain.
             directional = self.reduce_error(-sign * excess, -probe.gradient)
             return -sign * min(directional, self.reduce_gain_error(-sign * excess, update, probe), key=abs)

@@ -4,6 +4,7 @@ The benchmark, the simulator and the tests share it. Each supplies its own model
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol
 
@@ -25,6 +26,7 @@ from guildhall.accounting.steps.noise_floor import get_min_sample_count
 from guildhall.formats.entries import count_used_samples
 from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
 from guildhall.protection.noise_keys import find_noise_seed
+from guildhall.testing.checks.reference_projection import NO_PROJECTIONS, Projections, name_deciding_rows
 from guildhall.wire.step_messages import StepKey
 
 Vector64 = NDArray[np.float64]
@@ -111,7 +113,12 @@ class OptimizerStep:
         return deviation * self._expand_noise(record, seed, int(entry["member_index"]))
 
     def compute_supplement(
-        self, spec: ModelSpec, record: StepRecord, entries: Entries, noise_keys: Mapping[int, bytes]
+        self,
+        spec: ModelSpec,
+        record: StepRecord,
+        entries: Entries,
+        noise_keys: Mapping[int, bytes],
+        projections: Projections = NO_PROJECTIONS,
     ) -> Vector64:
         """Return the step's supplementary noise from entries alone. See NoiseChecker for noise_keys."""
 
@@ -131,7 +138,7 @@ class OptimizerStep:
         service_seed = combine_seeds("service", find_seeds(entries[is_operator & is_applied]))
         custodian_deviation, service_deviation = (
             compute_noise_deviation(record, count)
-            for count in count_supplement_samples(spec, record, entries)
+            for count in count_supplement_samples(spec, record, entries, projections)
         )
         # The custodian rounds a float32 product, so this repeats its precision.
         unit, values = compute_step_unit(record), self._expand_noise(record, custodian_seed, SUPPLEMENT_INDEX)
@@ -175,12 +182,20 @@ def count_floor_samples(spec: ModelSpec, record: StepRecord, entry: np.void) -> 
     return max(get_min_sample_count(spec), FLOOR_VISIT_COUNT * _count_samples(entry))
 
 
-def count_supplement_samples(spec: ModelSpec, record: StepRecord, entries: Entries) -> tuple[float, float]:
+def count_supplement_samples(
+    spec: ModelSpec, record: StepRecord, entries: Entries, projections: Projections = NO_PROJECTIONS
+) -> tuple[float, float]:
     """Return for how many samples the custodian must add noise, and the service."""
-    noisy, total_count, counts = _select_noisy_entries(entries), 0.0, []
+    noisy, counts = _select_noisy_entries(entries), list[float]()
+    # By the skills along whose gradients that noise is missing.
+    noise_counts = defaultdict[frozenset[str], float](float)
     for is_protected in True, False:
         group = noisy[noisy["is_protected"] == is_protected]
-        total_count += sum(_discount_samples(entry, _count_samples(entry)) for entry in group)
+        skill_sets = [projections.get(index, frozenset()) for index in group["member_index"].tolist()]
+        for skills, entry in zip(skill_sets, group, strict=True):
+            noise_counts[skills] += _discount_samples(entry, _count_samples(entry))
+        own_counts = [noise_counts[skills] if skills else 0 for skills in skill_sets]
+        total_count = noise_counts[frozenset()] + min(own_counts, default=0)
         floors = (_discount_samples(entry, count_floor_samples(spec, record, entry)) for entry in group)
         floor = max(floors, default=0)
         # The least noise that smooths the rounding of the protected updates.
@@ -191,11 +206,13 @@ def count_supplement_samples(spec: ModelSpec, record: StepRecord, entries: Entri
             min_count = float(len(group) < len(noisy) and any(is_small))
         # The counts are multiples of 1e-6, and a square root would magnify their rounding error near zero.
         counts.append(round(max(min_count, floor - total_count), 6))
-        total_count += counts[-1]
+        noise_counts[frozenset()] += counts[-1]
     return counts[0], counts[1]
 
 
-def compute_moment_factors(spec: ModelSpec, record: StepRecord, entries: Entries) -> tuple[float, float]:
+def compute_moment_factors(
+    spec: ModelSpec, record: StepRecord, entries: Entries, projections: Projections = NO_PROJECTIONS
+) -> tuple[float, float]:
     """Return applied_fraction and rate_factor for advance_second_moment."""
     applied, batch_size = entries[entries["status"] == Status.APPLIED], max(1, record.batch_size)
     noise_count = sum(
@@ -205,7 +222,7 @@ def compute_moment_factors(spec: ModelSpec, record: StepRecord, entries: Entries
         return int(count_used_samples(applied).sum()) / batch_size, 1.0
     if record.format_version < 5:
         return noise_count / batch_size, 1.0
-    noise_count += sum(count_supplement_samples(spec, record, entries))
+    noise_count += sum(count_supplement_samples(spec, record, entries, projections))
     signal_count = sum(_discount_samples(entry, _count_samples(entry)) for entry in applied)
     excess_count = max(0, noise_count - max(batch_size, signal_count))
     fraction = (NOISE_VARIANCE * noise_count + (1 - NOISE_VARIANCE) * signal_count) / batch_size
@@ -250,7 +267,7 @@ def measure_excess(
         return task_names.count(rule.task) - 0.5, 0.0
     if not isinstance(rule, MaxSkillGain | MaxSkillLoss | MaxTotalSkillGain):
         return math.inf, 0.0
-    probe = get_probe(rule.skill)
+    probe = get_probe(name_deciding_rows(rule))
     gain, terms = probe.measure_gain(update), -probe.gradient * update
     magnitude = float(np.abs(terms).sum())
     if isinstance(rule, MaxTotalSkillGain):

@@ -81,6 +81,9 @@ class SimulatedClient:
         )
         choices += [(exclusion,), (first,), (first, exclusion, second)]
         choices += [(MaxSkillGain(first.skill, first.limit),), (MaxSkillGain(first.skill, 0.001), second)]
+        if model.PROJECTED_PROBES.keys() <= view.control.skills.keys():
+            projected = [MaxSkillGain(skill, is_projected=True) for skill in model.PROJECTED_PROBES]
+            choices += [(projected[0],), (projected[1],), (*projected,), (first, exclusion, projected[0])] * 3
         rules = self._random.choice(choices)
         await self._append_change(events.ProfileEdited(member.member_id, member.profile.version + 1, rules))
 

@@ -89,6 +89,8 @@ class ClusterShape:
     small_member_count: int = 0
     # The last member's nodes need this much longer for each request while may_disrupt holds.
     slow_member_seconds: float = 0.0
+    # Whether the clients also draw projected rules.
+    has_projections: bool = False
     min_steps_in_flight: int = 1
     target_batch_size: int = 12
     scoring: ScoringMethod = "direct"
@@ -168,6 +170,7 @@ class SimulatedCluster:
         genesis = model.create_genesis(
             shape.get_node_ids(),
             scoring=shape.scoring,
+            has_projections=shape.has_projections,
             visit_codec=shape.visit_codec,
             pay_rules=pay_rules if shape.has_pay_rules else None,
             target_batch_size=shape.target_batch_size,

@@ -59,7 +59,14 @@ class ReleaseLog:
             share = expand_share(step, context, share_seeds, np.empty(len(actual), np.float32))
             actual -= context.unit_multiple * share.astype(np.int64)
         floor = max(each.floor_weight for each in contexts)
-        weight = max(floor // 256, floor - sum(each.noise_weight for each in contexts))
+        # Projected noise hides only the updates with the same projection.
+        hiding_weights = (
+            sum(
+                each.noise_weight for each in contexts if each.projection_key in (b"", context.projection_key)
+            )
+            for context in contexts
+        )
+        weight = max(floor // 256, floor - min(hiding_weights))
         seeds = {share.context.member_index: share.seeds.noise for share in job.included}
         deviation = contexts[0].sample_deviation * math.sqrt(weight / 10**6)
         seed = combine_seeds("custodian", seeds, job.salt)

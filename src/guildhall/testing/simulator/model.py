@@ -21,6 +21,7 @@ Floats = NDArray[np.float64]
 
 FEATURE_COUNT = 2
 PARAMETER_COUNT = 2 * FEATURE_COUNT
+PARAMETER_SHAPES: dict[str, tuple[int, ...]] = {"encoder": (FEATURE_COUNT,), "trunk": (FEATURE_COUNT,)}
 SEED = 1
 FIRST_MONTH = "2027-01"
 MODEL_DIGEST = "simulated"
@@ -52,6 +53,9 @@ VALIDATION_SET = get_samples(1000, 32)
 HELD_OUT_SET = get_samples(1001, 4)
 PROBES = {"first": get_samples(1002, 3), "second": get_samples(1003, 8)}
 ASSETS = [encode_batch(samples) for samples in (VALIDATION_SET, HELD_OUT_SET, *PROBES.values())]
+# Only a genesis with has_projections registers these.
+PROJECTED_PROBES = {"third": get_samples(1004, 16), "fourth": get_samples(1005, 18)}
+ASSETS += map(encode_batch, PROJECTED_PROBES.values())
 
 
 def get_features(samples: Batch) -> Floats:
@@ -79,6 +83,7 @@ def create_genesis(
     pay_rules: PayRules | None = None,
     target_batch_size: int = 12,
     small_member_count: int = 0,
+    has_projections: bool = False,
 ) -> StepPayload:
     """Only each member's first node has data in the record, so the orchestrator must append the others'.
 
@@ -88,7 +93,7 @@ def create_genesis(
         name="simulated",
         model=SPEC,
         model_digest=MODEL_DIGEST,
-        parameter_shapes={"encoder": (FEATURE_COUNT,), "trunk": (FEATURE_COUNT,)},
+        parameter_shapes=PARAMETER_SHAPES,
         seed=SEED,
         first_month=FIRST_MONTH,
     )
@@ -112,7 +117,8 @@ def create_genesis(
     ]
     if pay_rules:
         changes += [events.PayRulesScheduled(pay_rules, FIRST_MONTH), events.PayRulesAdopted(FIRST_MONTH)]
-    for (name, samples), probe in zip(PROBES.items(), probes, strict=True):
+    skills = PROBES | PROJECTED_PROBES if has_projections else PROBES
+    for (name, samples), probe in zip(skills.items(), probes, strict=False):
         changes.append(events.SkillRegistered(name, probe, len(samples)))
     for member_id, node_ids in node_ids_by_member.items():
         changes.append(events.MemberAdmitted(member_id))

@@ -32,6 +32,8 @@ class Occurrence(enum.Enum):
     CUSTODIAN_NOISE = enum.auto()
     SERVICE_NOISE = enum.auto()
     UNMET_MEMBER_COUNT = enum.auto()
+    # This needs ClusterShape.has_projections.
+    PROJECTED_UPDATE = enum.auto()
 
 
 Occurrences = Counter[Occurrence]

@@ -11,7 +11,6 @@ from guildhall.accounting.entries import Entries, Reason, Status, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import (
     ExcludeTask,
-    MaxTotalSkillGain,
     Rules,
 )
 from guildhall.accounting.records import StepPayload, StepRecord, decode_record
@@ -22,6 +21,13 @@ from guildhall.learning.planner import derive_permutation_seed, get_sample_index
 from guildhall.learning.validation_pool import select_samples
 from guildhall.testing.checks.reference_curvature import ProtectedScoring
 from guildhall.testing.checks.reference_noise import NoiseChecker
+from guildhall.testing.checks.reference_projection import (
+    ProjectedProbe,
+    ReferenceProjection,
+    list_projected_skills,
+    name_summed_rows,
+    split_probe,
+)
 from guildhall.testing.checks.reference_rounding import Alternatives
 from guildhall.testing.checks.reference_schedule import ReferenceSchedule
 from guildhall.testing.checks.reference_training import (
@@ -133,7 +139,10 @@ class StepReplay:
         self._apply_events(record)
         entries = decode_entries(record.entries)
         self._check_schedule(record, entries)
-        for message in self._noise_checker.check_step(record, entries):
+        projections = {
+            each.index: frozenset(list_projected_skills(each.rules)) for each in self.members.values()
+        }
+        for message in self._noise_checker.check_step(record, entries, projections):
             raise ViolationError(message)
         enrolled = {member_id: member for member_id, member in self.members.items() if member.is_enrolled}
         indexes = [member.index for member in enrolled.values()]
@@ -145,7 +154,9 @@ class StepReplay:
         applied_updates = {member_id: update for member_id, update in updates.items() if update is not None}
         applied = entries[entries["status"] == Status.APPLIED]
         self._check_scores(record, applied, list(applied_updates.values()))
-        noise = self._create_optimizer().compute_supplement(model.SPEC, record, entries, self._noise_keys)
+        noise = self._create_optimizer().compute_supplement(
+            model.SPEC, record, entries, self._noise_keys, projections
+        )
         expected_weights = sum(applied_updates.values(), self._weights + noise)
         self.occurrences.update(
             Occurrence[f"{each.source.upper()}_NOISE"] for each in record.supplementary_noise
@@ -156,7 +167,7 @@ class StepReplay:
             loss = model.compute_losses(weights, model.HELD_OUT_SET).mean()
             _check_close(f"the validation loss of step={record.step}", record.validation_loss, loss, 1e-9)
         self._second_moment = self._create_optimizer().advance_second_moment(
-            weights - self._weights, *compute_moment_factors(model.SPEC, record, entries)
+            weights - self._weights, *compute_moment_factors(model.SPEC, record, entries, projections)
         )
         self._weights = weights
         self.scores.append(dict(zip(enrolled, entries["score"].tolist(), strict=True)))
@@ -193,9 +204,9 @@ class StepReplay:
         subject = _describe_entry(record, entry)
         check_equal(f"the profile version {subject}", entry["profile_version"], member.profile_version)
         samples = self._read_path(record, member, entry)
-        updates = self._list_updates(record, entry, samples)
+        updates = self._list_updates(record, member, entry, samples)
         update = choose_recorded_update(updates, entry)
-        skills = [rule.skill for rule in member.rules if isinstance(rule, MaxTotalSkillGain)]
+        skills = name_summed_rows(member.rules)
         member.skill_totals = {skill: member.skill_totals.get(skill, 0) for skill in skills}
         self._count_occurrences(record, member, entry)
         status = Status(entry["status"])
@@ -234,7 +245,9 @@ class StepReplay:
         check_equal(f"the excluded_count {subject}", entry["excluded_count"], count - len(rows))
         return samples[rows]
 
-    def _list_updates(self, record: StepRecord, entry: np.void, samples: Batch) -> list[Floats]:
+    def _list_updates(
+        self, record: StepRecord, member: _Member, entry: np.void, samples: Batch
+    ) -> list[Floats]:
         """Return one update, or several if an element of a protected one is on a rounding boundary."""
         gradient = compute_visit_gradient(self._weights, samples, record.step, entry)
         optimizer = self._create_optimizer()
@@ -243,6 +256,13 @@ class StepReplay:
             gradient, len(samples), record.batch_size, int(entry["discount"]), floor_count
         )
         noise = optimizer.compute_noise(record, entry, model.NOISE_KEY)
+        if skills := list_projected_skills(member.rules):
+            probes = [
+                ProjectedProbe(self._create_probe(f"{skill}/projection").gradient, False) for skill in skills
+            ]
+            deviations = np.sqrt(self._second_moment) + self._policy.epsilon
+            projection = ReferenceProjection(probes, self._weights, deviations, model.PARAMETER_SHAPES)
+            update = projection.project_update(update, noise)
         return (
             list_share_roundings(record, entry, update, noise) if entry["is_protected"] else [update + noise]
         )
@@ -287,8 +307,12 @@ class StepReplay:
                     f"the half difference {subject}", half_differences[index], expected, SCORE_TOLERANCE
                 )
 
-    def _create_probe(self, skill: str) -> _Baseline:
-        return _Baseline(self._weights, model.PROBES[skill])
+    def _create_probe(self, name: str) -> _Baseline:
+        skill = name.partition("/")[0]
+        samples = (
+            model.PROBES[skill] if name == skill else split_probe(skill, model.PROJECTED_PROBES[skill])[name]
+        )
+        return _Baseline(self._weights, samples)
 
     def _count_occurrences(self, record: StepRecord, member: _Member, entry: np.void) -> None:
         period = 2 ** int(entry["period_exponent"])
@@ -306,6 +330,8 @@ class StepReplay:
             Occurrence.PROFILE_COST: entry["reason"] == Reason.PROFILE_COST,
             Occurrence.UNMET_MEMBER_COUNT: entry["reason"] == Reason.SMALL_GROUP and entry["sample_count"],
             Occurrence.MOVE_WITH_SKILL_TOTALS: has_moved and any(member.skill_totals.values()),
+            Occurrence.PROJECTED_UPDATE: list_projected_skills(member.rules)
+            and entry["status"] == Status.APPLIED,
             Occurrence.DISCOUNTED_UPDATE: entry["discount"] and entry["status"] == Status.APPLIED,
         }
         self.occurrences.update(occurrence for occurrence, holds in conditions.items() if holds)

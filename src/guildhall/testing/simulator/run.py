@@ -51,12 +51,14 @@ class SeedResult:
     virtual_seconds: float
 
 
-def run_seed(seed: int) -> SeedResult:
-    return run_scenario(seed, draw_shape(seed))
+def run_seed(seed: int, has_projections: bool = False) -> SeedResult:
+    return run_scenario(seed, replace(draw_shape(seed), has_projections=has_projections))
 
 
 def run_protected_seed(
-    seed: int, pairs: Sequence[tuple[PacketKind, Fault]] = (*PAIRS, *SHARE_PAIRS)
+    seed: int,
+    pairs: Sequence[tuple[PacketKind, Fault]] = (*PAIRS, *SHARE_PAIRS),
+    has_projections: bool = False,
 ) -> SeedResult:
     """Like run_seed, with one to five protected members. The others have any disclosure."""
     generator = random.Random(f"protection {seed}")
@@ -69,6 +71,7 @@ def run_protected_seed(
         # The last member demands nothing, so that the custodian releases sums.
         min_member_counts={index: generator.choice((1, 1, 1, 2, 3, 4)) for index in range(4)},
         has_peer_faults=False,
+        has_projections=has_projections,
     )
     return run_scenario(seed, shape, pairs)
 

@@ -86,6 +86,7 @@ def draw_rules(mix: RuleMix, rule_count: int, generator: random.Random) -> tuple
     for skill_index in generator.sample(range(mix.skill_count), rule_count):
         candidates: dict[RuleType, Rule] = {
             "max_skill_gain": MaxSkillGain(_get_skill_name(skill_index), mix.skill_gain_limit),
+            "projected_skill_gain": MaxSkillGain(_get_skill_name(skill_index), mix.skill_gain_limit, True),
             "max_total_skill_gain": MaxTotalSkillGain(_get_skill_name(skill_index), mix.skill_gain_limit),
             "exclude_task": ExcludeTask(SYNTHETIC_TASKS[skill_index % len(SYNTHETIC_TASKS)].name),
             "max_update_norm": MaxUpdateNorm(mix.update_norm_limit),

@@ -17,7 +17,14 @@ Count = Annotated[int, Meta(ge=0)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Rate = Annotated[float, Meta(ge=0, le=100_000)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e9)]
-RuleType = Literal["max_skill_gain", "max_total_skill_gain", "exclude_task", "max_update_norm", "deny_all"]
+RuleType = Literal[
+    "max_skill_gain",
+    "projected_skill_gain",
+    "max_total_skill_gain",
+    "exclude_task",
+    "max_update_norm",
+    "deny_all",
+]
 ReadKind = Literal["status", "model", "balance", "balances", "profile", "entries", "step", "weights"]
 # All processes of one machine; see FaultInjector._choose_host.
 HostRole = Literal["leader_host", "worker_host", "custodian_host"]
@@ -138,10 +145,11 @@ class RuleMix(Settings, frozen=True, kw_only=True):
             raise ValueError(
                 f"rules_per_member={self.rules_per_member} exceeds skill_count={self.skill_count}"
             )
-        if "max_total_skill_gain" in self.type_weights and self.rules_per_member > MAX_TOTAL_RULE_COUNT:
+        summed_types = sorted(self.type_weights.keys() & {"max_total_skill_gain", "projected_skill_gain"})
+        if summed_types and self.rules_per_member > MAX_TOTAL_RULE_COUNT:
             raise ValueError(
                 f"rules_per_member={self.rules_per_member} exceeds the {MAX_TOTAL_RULE_COUNT} "
-                "max_total_skill_gain rules that a profile may have"
+                f"{' and '.join(summed_types)} rules that a profile may have"
             )
 
 
