@@ -198,7 +198,7 @@ class SessionRegistry:
             session.missed_timeout_seconds = None
         elif seconds <= MAX_ROUND_TRIP_SECONDS and now >= session.failure_time + probation_seconds:
             session.missed_timeout_seconds, session.distance_seconds = None, seconds
-        elif send_time <= session.failure_time + PING_INTERVAL_SECONDS / 2:
+        elif session.idle_ping_time < send_time <= session.failure_time + PING_INTERVAL_SECONDS / 2:
             # The node may only have been paused.
             session.next_ping_time = min(session.next_ping_time, now)
 
