@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
 from guildhall.cluster.spec import MemberSpec
 from guildhall.config import AgentConfig, load_config
+from guildhall.data.documents import Example
 from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
 from guildhall.member.preview import preview_draft
 from guildhall.member.profile_edits import apply_draft, create_draft, wait_for_profile
@@ -89,6 +90,10 @@ def register_skills(runner, directory):
     output = runner.run_section("Register a skill")
     assert "Registered patient-risk with 256 samples" in output
     assert "tiny" not in output
+    rows = (f"Applicant {index} {('runs,good', 'smokes,bad')[index % 2]}\n" for index in range(256))
+    (directory / "risk-scoring.csv").write_text("text,label\n" + "".join(rows))
+    assert "add --own-labels" in runner.run_script("guildhall skill register risk risk-scoring.csv").stderr
+    assert "Its labels are: bad, good." in runner.run_section("A skill without a task")
     assert (
         "Registered"
         in runner.run_script("guildhall skill register tiny small.csv --allow-small-probe").stdout
@@ -135,6 +140,16 @@ def test_ethics_officer_follows_the_documentation(cluster, tmp_path):
     assert "ok      verdict: vetoed by max_total_skill_gain" in runner.run_section("Verify an entry")
     assert "name='verdict', status='ok'" in run_python_example(runner, PAGE)
     assert runner.remaining_headings == []
+
+
+def test_preview_evaluates_a_skill_without_a_task(cluster, client):
+    examples = [Example(f"case {index} {index % 2}", label=str(index % 2)) for index in range(32)]
+    client.register_skill("taskless", examples, allow_small_probe=True, has_own_labels=True)
+    rules = MaxSkillGain("taskless", 1.0), MaxSkillGain("taskless"), MaxSkillLoss("taskless")
+    draft = replace(create_draft(client, MEMBER_ID), rules=rules)
+    preview = preview_draft(client, draft, load_configs(cluster), 5)
+    # Each update either raises or lowers the skill, by far less than 1.
+    assert (preview.vetoed_counts_by_rule[0], preview.veto_rate) == (0, 1)
 
 
 def test_every_committed_entry_verifies(cluster, client):

@@ -24,6 +24,7 @@ from tests.support.waiting import wait_until
 RULE_ID, DENYING_ID, PLAIN_ID = (f"member-00{index}" for index in range(3))
 NODE_ID = f"{RULE_ID}-node-0"
 PROBE_ROW = {"text": "what should this cost", "task": "support-intent", "label": "billing"}
+RISK_EXAMPLES = [Example(f"applicant {index}", label="ab"[index % 2]) for index in range(8)]
 
 
 def connect_as(cluster, name):
@@ -68,7 +69,8 @@ def test_ledger_continues_across_model_changes(tmp_path):
             return output, auditor.get_model_manifest(auditor.get_status().model_version).first_version
 
         member.register_skill("pricing", [Example(**PROBE_ROW)], allow_small_probe=True)
-        profile = member.edit_profile(RULE_ID, 0, [MaxSkillGain("pricing", 100)])
+        member.register_skill("risk", RISK_EXAMPLES, allow_small_probe=True, has_own_labels=True)
+        profile = member.edit_profile(RULE_ID, 0, [MaxSkillGain(name, 100) for name in ("pricing", "risk")])
         with connect_as(cluster, DENYING_ID) as denying_member:
             denial = denying_member.edit_profile(DENYING_ID, 0, [DenyAll()])
         old_step = wait_for_applied_step(auditor, RULE_ID, profile.effective_step)
@@ -105,6 +107,8 @@ def test_ledger_continues_across_model_changes(tmp_path):
             member.confirm_profile(RULE_ID, profile.version)
         wait_for_steps(cluster, 3)
         assert list_reasons(auditor, RULE_ID, third_version - 1) == {"unconfirmed"}
+        assert {skill.name for skill in member.list_skills() if skill.is_outdated} == {"pricing", "risk"}
+        member.register_skill("risk", RISK_EXAMPLES, allow_small_probe=True, has_own_labels=True)
         runner.run_section("Members: confirm")
         assert_entry_verifies(member, wait_for_applied_step(auditor, RULE_ID, third_version), config_path)
 
