@@ -264,7 +264,6 @@ class Client:
         name: str,
         examples: Sequence[Example],
         allow_small_probe: bool = False,
-        *,
         has_own_labels: bool = False,
     ) -> schemas.Skill:
         """With has_own_labels, the model needs no task for the skill, and examples may have any labels."""
