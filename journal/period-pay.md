@@ -133,13 +133,29 @@ The settlement counts that shortfall for the whole period. It matters only if th
 | Half of the steps so far until step 32, so 8 in step 16 | Protected, seed 1 | 100 | 88 | **0** | **0** | **0** | **0** |
 | 4 until step 32, then the steps so far | Protected, seed 1 | 100 | **85** | **72** | **86** | **83** | 98 |
 | The same | Protected, seeds 2 and 3; consenting, seeds 1 to 3 | 100 | 100 | 100 | 100 | 100 | 100 |
-| 2 until step 32, then the steps so far (kept) | Protected, seeds 1 to 3, steps 0 to 128 | 99-100 | 100 | 100 | 100 | 96-100 | 100 |
+| 2 until step 32, then the steps so far | Protected, seeds 1 to 3, steps 0 to 128 | 99-100 | 100 | 100 | 100 | 96-100 | 100 |
 
 Cells are settlement weights, in steps 0 to 256 unless stated. The loss target took 48 to 64 steps. In the last row, the largest steps were 11, 10 and 12, with 39, 61 and 37% of all credit.
-The bound of 4 met the target as a mean of three seeds, at 91 to 100%. We chose 2 all the same, because its cost is a few seconds once, and the other's is a part of a member's first month.
+The bound of 4 met the target as a mean of three seeds, at 91 to 100%. We first chose 2 all the same, because its cost is a few seconds once, and the other's is a part of a member's first month.
 
 A dominant step after step 32 would still underpay, and real encoders were not measured. A norm limit in proportion to the period would help, but a protected update's limit follows from its noise.
-The remedy is in the settlement: compare a member's scores with the expected ones of its own steps as a ratio, instead of adding their difference to the median rate. That needs another stored total, and was not built.
+
+## Differences as a ratio
+
+The cause was in the settlement. It added a member's difference from its own steps to the month's mean rate, so a shortfall of 30% in a step with eight times the usual scores counted as 240%.
+Each member now has one more sum, the mean absolute score of its steps, and its differences shrink by the factor by which that exceeds the month's.
+They never grow, because a joiner's late, small scores are mostly noise. The sum uses absolute scores, since the signed mean is near 0 after convergence.
+
+The same cooperative, all protected, in steps 0 to 128. Cells are the lowest settlement weight among periods 2 to 128, for seeds 1 to 6.
+
+| Bound before step 32 | Lowest weight | Before the change |
+| --- | --- | --- |
+| 4 (kept) | 100, 100, 100, 100, 100, 91 | 72 in seed 1 |
+| 8 | **76**, 100, 100, 100, 100, **76** | 0 in seed 1 |
+| 16, which is no bound | **75**, 100, 100, 100, 100, 92 | |
+
+We had expected the ratio to make the bound unnecessary. But a visit of period 8 scores half as much per sample in a step that clips every update, which is beyond the tolerance of a third.
+So a dominant step after step 32 could still cost a member with a long period about a quarter. No run had such a step.
 
 ## The first minute with one distant member
 
@@ -149,10 +165,10 @@ Giving a clearly distant member its period after three visits instead of eight s
 | Bound before step 32 | Waits in the first minute | Straggler model, of 8.07 steps/s |
 | --- | --- | --- |
 | Half of the steps so far, also later; periods after eight visits | 15 | |
-| 4 | 11 | 6.58, 6.62, each with a hedge of one such visit |
-| 2 (kept) | 17 | 6.12, 6.12 |
+| 4 (kept) | 11 | 6.58, 6.62, each with a hedge of one such visit |
+| 2 | 17 | 6.12, 6.12 |
 
-So the kept bound misses the target, at 76%, and leaves 95% from step 128 on. The settlement above would allow period 16 from step 0, which leaves 89% by calculation.
+In this model, the bound of 2 leaves 76% and that of 4 leaves 82%. Both leave 95% from step 128 on. Period 16 from step 0 would leave 89%, but underpays.
 
 ## One budget
 
