@@ -13,11 +13,13 @@ from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, MaxTotalSk
 from guildhall.accounting.records import decode_record
 from guildhall.accounting.steps.validation_draw import ValidationDraw
 from guildhall.backends.selection import BACKEND_VARIABLE, BACKENDS
-from guildhall.data.batch import encode_batch
+from guildhall.data.batch import FITTED_ROW, MEASURED_ROW, Batch, encode_batch
 from guildhall.dataplane.arena import Arena, ExpiredHandleError, Shared
 from guildhall.dataplane.collective import Collective
 from guildhall.dataplane.models import ModelState
 from guildhall.errors import NotFoundError, UnavailableError
+from guildhall.learning.linear_heads import OwnLabelProbe
+from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe
 from guildhall.learning.validation_pool import select_samples
 from guildhall.scoring.assets import create_asset_loader
 from guildhall.scoring.evaluations import DirectionRequest, HostEvaluations
@@ -302,6 +304,31 @@ async def test_probe_of_another_host_gives_the_float64_verdicts(owner_state):
             rules = [MaxSkillGain("first", gain + offset)]
             verdict = await evaluator.evaluate_rules(receiver.arena.share_value(update), rules, {}, {})
             assert verdict.status == expected
+
+
+@run_async
+async def test_head_is_fitted_in_parts_and_reaches_the_other_hosts(monkeypatch):
+    samples = get_samples(1, SAMPLE_COUNT)
+    roles = np.resize(np.int32([FITTED_ROW, MEASURED_ROW]), SAMPLE_COUNT)
+    batch = Batch(samples.tokens, samples.lengths, roles, samples.labels)
+    monkeypatch.setitem(globals(), "get_samples", lambda *_: batch)
+    _, receiver = hosts = create_hosts(2)
+
+    _, probe = await asyncio.gather(
+        *(host.obtain_probe(create_control(1), owner="worker-0") for host in hosts)
+    )
+
+    assert not receiver.scoring.queue.shared_results
+    serial_probe = OwnLabelProbe(get_flat_model(), batch)
+    expected = evaluate_probe(serial_probe, WEIGHTS)
+    assert probe.result.value.head == pytest.approx(expected.head, abs=1e-14)
+    evaluator, update = receiver.create_evaluator(probe), UPDATES[0]
+    measured_gain = SkillBaseline(serial_probe, WEIGHTS, expected).compute_gain(update)
+    rule_type = MaxSkillGain if measured_gain > 0 else MaxSkillLoss
+    for factor, status in (1.1, Status.APPLIED), (0.9, Status.VETOED):
+        rules = [rule_type("first", factor * abs(measured_gain))]
+        verdict = await evaluator.evaluate_rules(receiver.arena.share_value(update), rules, {}, {})
+        assert verdict.status == status
 
 
 def test_each_group_of_hosts_has_one_owner_of_each_common_skill():

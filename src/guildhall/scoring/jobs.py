@@ -211,7 +211,7 @@ def measure_label_controls(
 
 def create_skill_baseline(model: FlatModel, parent: Shared[ModelState], probe: SharedProbe) -> SkillBaseline:
     result = probe.result.value
-    if probe.samples.value.has_own_labels:
+    if result.head.size:
         return SkillBaseline(_get_own_label_probe(model, probe.samples), parent.value.weights, result)
     evaluator = _get_evaluator(model, probe.samples, range(len(result.sample_losses)))
     return SkillBaseline(evaluator, parent.value.weights, result)
