@@ -77,10 +77,31 @@ A ledger of 1,000,190 steps of 400 members, on the overloaded cores. All but the
 
 The sizes are those of real entries of 40 members, regrouped into steps of 400.
 
+## After a restart
+
+After all replicas restarted, an old version was unavailable until one of them had verified the records after it, which took about a minute with those million steps. The month ends were loaded again at one per second,
+so one settlement at 4,000 members took 3.5 s.
+
+| Option | Assessment |
+| --- | --- |
+| Snapshots name the hashes of earlier segment ends | Not built. It changes a format, and a replica would trust a list that a peer has sent. |
+| Load the month ends without pauses | Kept, but alone it leaves 3 s, because each replay takes up to 0.5 s. |
+| **Each replica caches what it has verified and replayed itself** | Chosen. |
+
+One file lists the last hashes of all segments. It counts only up to a hash that links to the head, which determines all earlier ones, so an abandoned history's file has no effect. Every read is still compared with those hashes, and the
+replica still rereads all records in the background. Another file for each month end has its totals and pay rules, and the hash of its record. A CRC-32 covers each file, as it does a snapshot. The month ends take 400 KB each at 4,000 members, and are not deleted.
+
+We restarted all replicas and API servers, alternately with and without the files, on four loaded cores. The times are from the API's first answer.
+
+| Request | Without the files, s | With them, s |
+| --- | --- | --- |
+| A balance at version 300 of 60,000, with 400 members | 3.9, 4.1, 9.0 | 0.2, 0.6, 0.9 |
+| The preview of a settlement, with 4,000 members | 3.1, 3.1, 3.4 | 0.9, **1.1, 1.4** |
+| A second preview | 0.7, 0.9, 0.9 | 0.8, 0.9, 1.1 |
+
+The first preview now takes up to 0.3 s longer than a later one, which took 0.45 s on the quiet machine. Neither that machine nor the million steps were measured again. The first start after an upgrade has no such files.
+
 ## Left as it is
 
-- **After all replicas restart, an old version is unavailable until one of them has verified the records after it.** That took about a minute here, and grows with the bytes since that version.
-  A settlement meanwhile gets 503. Snapshots could name the hashes of earlier segment ends, as a skip list, but a replica would then trust a checksum instead of the chain.
-- Shortly after a restart, the month ends are not loaded yet, and one settlement at 4,000 members took 3.5 s.
 - The breakdown of a member whose size is unverified allocates the whole batch again for each counted month, which takes 30 to 50 ms.
 - A requested signed checkpoint waits until the last one is 10 s old at this size.

@@ -82,11 +82,26 @@ Gaps between complete steps in seconds, with steps of about 0.42 s and so a targ
 The machine's CPUs waited 99 s for their host in the first run, and 42 and 24 s in the other two calls. With the earlier client, the first run's read p99 was 1,429 ms at the leader's pause. In the last two runs, no step of a timeline skipped any member.
 The next rerun on [many machines](many-machines.md) had no cascade.
 
+## The trace of slow reads
+
+The read p99 missed 300 ms in half of those pauses. With 10 to 20 members behind the benchmark's proxies, four partitions of the leader's host gave gaps of 1.6 to 2.5 s, and read p99s of 0.3, 0.4, 1.1 and 2.3 s.
+We suspected a slow or inconclusive election, and logged every probe, campaign and slow transaction in eight faults with 8 members. **That guess was wrong.** In the three worst, etcd had a new leader after 0.13 to 0.25 s, but the API server's reads took exactly 0.5 or 1 s.
+
+Its latency estimate was stale. When the previous partition healed, many attempts ended after seconds, and each raised the estimate. An API server makes few logged transactions, so that value still set the delays of its failover and hedges ten seconds later.
+Overlapping attempts now count once, and a sample counts as at most four times the estimate or 0.1 s. A stalled local read also starts the probes itself, which saves one of three waits of about 30 ms. The two changes were measured together.
+
+| Read p99 per fault of the leader's host, ms | Before | After |
+| --- | --- | --- |
+| Six partitions, 8 members on four loaded cores | 272, 274, 294, **561, 1,067, 1,309** | 267, 272, 287, **350, 615, 1,371** |
+| Two pauses in the same runs | 273, **303** | 269, 269 |
+| Pauses with the cohorts of `peak-failures` on 32 cores | The six above, 270 to **523** | 266, 267, 268, **368, 659** |
+
+The last run was valid, and had gaps of 1.5 to 1.9 s, although its CPUs waited 217 s for their host. **The two worst later traces show no stale estimate, but the worst case has not improved.**
+In both later runs, it was the first fault. In the traced one, up to 16 stalled reads each hedged on a follower, and even status requests then took 0.3 s. That fits a burst of TLS handshakes, which the proxies also delay by up to 0.1 s during a partition.
+The design to try next queues transactions for the open connections while handshakes are pending. Holding back only the hedges would move the same burst to after the election.
+
 ## What remains
 
-- **The read p99 misses 300 ms in half of the leader's pauses.** In the two worst, over 110 reads took 0.3 to 1.3 s. That fits an etcd election that outlasts the client's 250 ms, after which every read is hedged and the retry budget runs out; the election itself was not traced.
-  It starts after three waits in a row: 30 ms for the local read, 30 ms for the logged one, and 40 ms for the probe. Probing from the first stall on would save a third of that, and was not tried.
-- With 10 to 20 members behind the benchmark's proxies, four partitions of the leader's host gave gaps of 1.6, 2.1, 2.3 and **2.5 s**, and read p99s of 0.3, 0.4, **1.1 and 2.3 s**. The worst takeover came after 1.96 s, without logs.
-  A client starts only one forced election per stall, so one inconclusive probe may have left it to etcd's own timeout. The custodian's and a worker host's partitions gave 1.4 and 1.6 s.
+- **The read p99 still misses 300 ms in some of the leader's failures.** See [the trace](#the-trace-of-slow-reads).
 - With 2,000 members of one node each, and steps of 0.8 s, the gaps were 4.0, 4.0 and 5.0 s (d4802f72). If over 1% of the visits are overdue, a step waits for a silence timeout. After a worker host's loss, every new connection of a straggler counts as ready, so steps took 2 s until rerouting ended.
 - The proxies cannot carry the traffic of 400 protected members, so partitions were not run at that size.

@@ -63,6 +63,7 @@ In single runs of the reference workload, one process at a time ran at a tenth o
 | A worker | 1.52 | 61 | 98% |
 | An API server | 0.26 | 283 | Not measured |
 | A replica, while another one is killed | **10.5** | **464** | **19%** |
+| The same in two later runs, [with forwarded records](slow-processes.md#skipped-writes-bring-their-records) | 1.4 and 1.6 | 252 and **1,056** | **45%** |
 | The same with 8 members on four cores | 1.2 and 1.7 | 257 and 266 | About **65%** |
 
 The targets are 2 s plus one step, 300 ms and 70%. After all processes of the reference workload restart, the first commit comes 12 to 14 s after their start, and 3 to 4 s after the last of them has started (`python -m experiments.restart_time`).

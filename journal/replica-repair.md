@@ -45,7 +45,7 @@ A disk that holds another history, for example from before a restore, is refused
 The exception is a ledger that a release before 0.4.0 restored from the same backup and then abandoned. Its disk counts as damaged, and is overwritten.
 
 The replica then rereads all its records, from the head back to the first step. It serves and copies only records that link to the head by hash, so steps before
-a damaged record are unavailable on that replica until the record is repaired. After all replicas restart, settlements and old balances get 503 until one has reread the steps that they need.
+a damaged record can be unavailable on that replica until the record is repaired. A [cache of the links](large-cooperative.md#after-a-restart) that it had verified before lets it serve old versions at once. Without that file, they get 503 until it has reread the later steps.
 
 It copies missed steps and missing or corrupt files from its peers, including the probes and validation sets of changes that no step contains yet.
 `ledger status` shows no pending repairs only when the replica has verified all records and has every retained file. It keeps rereading its files in the background to find damage.

@@ -68,7 +68,21 @@ In every run, only one of the slow worker's scorers paused. Background scorers p
 
 ## Disks
 
-A majority leaves out a follower's slow disk. That of the etcd leader is not detected, because the probes deliberately avoid the disk. Nothing was built. The next design to try compares the members' fsync times from etcd's `/metrics`, and then transfers the leadership.
+A majority leaves out a follower's slow disk, but etcd's leader waits for its own. The probes deliberately avoid the disk, so they did not notice that.
+
+| Option | Assessment |
+| --- | --- |
+| Clients time their transactions | Not built. Every transaction passes through the leader, so the time does not name the disk. |
+| Each replica times an fsync of its own | Not built. It adds writes, and the replicas would have to exchange the results. |
+| **The leader's replica compares the fsync totals in etcd's `/metrics`** | Chosen. All members write the same entries. It costs one request of 3 ms every 2 s, and asks the others only while its own disk is slow. |
+
+The leader hands over to the fastest member if, in two consecutive windows of 2 s, its mean exceeds three times that of each member of a majority, plus 20 ms and a round trip.
+Without such a majority, a transfer would gain nothing, so equally slow disks or a dead member cause none. We delayed each fsync of etcd by 100 ms with `strace`:
+
+| Slow disks | Transfer after, s | Median transaction before and after, ms |
+| --- | --- | --- |
+| The leader's, three trials | 4.9, 5.4, 6.0 | 110 to 164; 4 to 5 |
+| All three, for 30 s | None | 198 |
 
 ## The Python client
 
@@ -128,14 +142,45 @@ Two other orders still collapsed, because 16 overlapping reads each kept hedging
 
 Afterward, reads take at most 0.27 s, and the rate is about one step per period, or 4 to 5 steps/s, because each step's `begin` waits for the previous one's.
 
-**The reference workload still misses.** In one run on 32 cores, whose virtual CPUs waited 152 s for their host, the read p99 fell from 3.6 s to 464 ms, but the gap was **10.5 s** and the later rate 1.1 steps/s instead of 5.8.
+**The reference workload still missed.** In one run on 32 cores, whose virtual CPUs waited 152 s for their host, the read p99 fell from 3.6 s to 464 ms, but the gap was **10.5 s** and the later rate 1.1 steps/s instead of 5.8.
 The earlier run's gap was 5.8 s, with a random replica killed instead of etcd's leader, so a regression is not excluded. The reads show that etcd worked.
 
 We traced the step store with 40 members and a replica at 6% of its speed, which reproduced a gap of 4.7 s. The replica is behind when it becomes needed. The write that was running took 5.1 s, mostly to copy the missed records, and the next two took 1.8 s each.
 Meanwhile it kept repairing the missed models, four at a time.
 
 **The second design** made repairs wait for pending writes, and then for 3 s. The later rate rose from 1.6 to 2.6 steps/s, but the gap stayed at 4.5 s, because the catch-up of records remains. That run's read p99 was 4.6 s instead of 0.7 s, for a reason that we did not find.
-It was not kept: these are single runs, and it delays the return of redundancy. Next, try to keep a slow replica's records current by sending it the dropped writes without their models.
+It was not kept: these are single runs, and it delays the return of redundancy.
+
+### Skipped writes bring their records
+
+A trace of 32 members showed the cause of a gap of 3.2 s. The replica was ten steps behind, and spent 2.7 s on a write that had long been committed. Each request to a peer cost it two or three periods, and it copied
+records that also waited in its backlog. The needed write then took another 0.6 s, to copy its parent's model.
+
+- The backlog of steps now has the running write and the latest one, instead of eight. The latest carries the skipped records and the parent's model, so the replica asks no peer. It accepts them only if they link to the head by hash.
+- While writes succeed, the replica does not copy records by itself, since that held the lock which the next write needs.
+- While writes take over a third of its time, repair pauses for four times as long as it has worked. A fixed wait would starve repair on a replica that is always busy. Repair of such a replica can now take five times as long.
+
+The ledger alone (`python -m tests.ledger.load`), with 400 members, 8 steps/s, a queue of 7 steps and a replica at 5% of its speed, in one run each on four loaded cores:
+
+| Version | Steps/s beside the dead replica | Longest gap, s | Read p99, ms |
+| --- | --- | --- | --- |
+| Before | 0.5 to 3.4 | 3.3 | 1,552 |
+| The first two changes | 1.1 to 3.4 | 2.9 | 1,038 |
+| And repair pauses | 2.9 to 3.7 | 2.9 | 846 |
+
+At that speed, the longest gap is the store of seven steps. The reference workload ran on 32 cores, with a replica at 10% for 12 s before etcd's leader was killed for 22 s. All runs were valid.
+
+| Version | Longest gap, s | Steps/s before the kill, and after it | Read p99, ms | The CPUs' wait for their host, s |
+| --- | --- | --- | --- | --- |
+| Before | 3.2 | 7.7, 2.1 (27%) | 512 | 83 |
+| After | 1.6 | 8.4, 3.8 (**45%**) | **1,056** | 26 |
+| After | 1.4 | 8.4, 3.8 (**45%**) | 252 | 20 |
+
+The gap now meets its target. The earlier 10.5 s did not recur with the old code, whose run also had the busier host, so the gain is uncertain. All reads above 300 ms in the second row began within 2.5 s of the kill; they were not traced.
+The reports also give the slow fault a gap of about 6 s in all three runs. That lies after the timed interval, where the benchmark kills the whole cluster, because this workload ended too soon after the fault.
+
+**The rate misses 70%.** Each `begin` waits for the previous one and for the slow member's next period, which allows 5 steps/s, or 60%. In the traces, a group's store and commit take three or four more periods, and the pipeline's depth is limited to 1.5 s of work.
+Beginning several steps in one transaction, with a deeper pipeline, would lift both limits. It was not built, because it delays each veto by as much, and an edit must take effect within 2 s.
 
 ## The design in release 0.5.0
 
@@ -158,7 +203,7 @@ Beyond `round_trip_seconds`, that delay must also exceed 60 ms and a tenth of a 
 | A worker | It counts as disconnected, with the late workers of its host. They return after 10 s without late probes, or longer with more than eight workers or after a repetition. |
 | A custodian | Steps use another process. |
 | A scorer | It takes no jobs while it gets less than a quarter of the CPU share of its host's other scorers. |
-| A replica | A majority leaves it out, and it loses etcd's leadership. Beside a dead replica, every commit and read waits for it. |
+| A replica | A majority leaves it out, and it loses etcd's leadership, also for a slow disk. It skips writes and repairs their models later. Beside a dead replica, every commit and read waits for it. |
 
 A worker's link that has twice within a minute been silent for one to four such timeouts gets four of them, for as long as it stalls that often.
 The leader waits that long only while most of the configured workers stall, and otherwise trains without them. A stalling link between two workers slows every step.

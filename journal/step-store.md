@@ -47,7 +47,7 @@ A settlement commits in the same way: a majority stores its file, and then one t
 
 ### Files
 
-A replica's data directory holds its etcd member in `etcd/`, the latest commit that it has seen in `commit-position.v1`, validation sets, probes and settlements in `store/assets/`, and the history in `store/segments/`.
+A replica's data directory holds its etcd member in `etcd/`, the latest commit that it has seen in `commit-position.v1`, validation sets, probes and settlements in `store/assets/`, and the history in `store/segments/`. The files in `store/cache-5/` are [derived](large-cooperative.md#after-a-restart), and may be deleted.
 Each segment covers 256 model versions. It has an append-only `records` file with one frame per step, a `snapshot`, and the retained weights and checkpoints (optimizer state and sample cursors).
 
 A frame is `GHL1`, the body's length and CRC-32 (little-endian, 32 bits each), and a body. A record is one frame of MessagePack. A snapshot has a compressed frame for the totals and one for the control state.

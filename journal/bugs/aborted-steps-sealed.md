@@ -22,4 +22,4 @@ after a failure at a boundary. With the replica code of release 0.3.0, seeds 37,
 
 **Cost.** A starting replica reads all its records once, and has pending repairs until then. Meanwhile it refuses reads that are
 more than 64 segments before the verified part. A record that is lost on every replica makes the earlier steps unreadable too.
-Storing a step and the formats are unchanged.
+Storing a step and the formats are unchanged. A [cache of the verified links](../large-cooperative.md#after-a-restart) has since removed the refusals.
