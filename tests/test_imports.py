@@ -24,7 +24,7 @@ LAYERS = (
     ("ledger",),
     ("dataplane",),
     ("scoring",),
-    ("protection",),
+    ("protection", "trials"),
     ("agent", "api", "custodian", "ledger.replica", "member", "orchestrator", "worker"),
     ("ledger.main", "ledger.maintenance", "proofs.verification"),
     ("cluster",),

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from guildhall.accounting.profiles import DenyAll
 from guildhall.client.signing import require_signing_key, sign_context
 from guildhall.proofs.checkpoints import AuditedCheckpoint
 from guildhall.proofs.signatures import sign_message
@@ -51,6 +52,9 @@ ALLOWED_CALLERS = {
     "GET /v1/members/{member_id}/entries": STAFF | {"member"},
     "GET /v1/members/{member_id}/profile": INSPECTORS | {"member"},
     "PUT /v1/members/{member_id}/profile": {"member"},
+    "PUT /v1/members/{member_id}/trial": {"member"},
+    "GET /v1/members/{member_id}/trial": INSPECTORS | {"member"},
+    "DELETE /v1/members/{member_id}/trial": {"member"},
     "GET /v1/members/{member_id}/signing-context": INSPECTORS | {"member", "enrollment"},
     "PUT /v1/members/{member_id}/keys": {"member", "enrollment"},
     "GET /v1/members/{member_id}/steps/{step}/inputs": INSPECTORS | {"member"},
@@ -114,6 +118,7 @@ class Scenario:
         self._month = self._operator.get_status().open_month
         self._operator.adjust_member(self._month, MEMBER_ID, 10, "Repeated rows")
         clients["treasurer"].settle_month(self._month, 100, end_early=True)
+        clients[MEMBER_ID].start_trial(MEMBER_ID, [DenyAll()], update_count=1)
         revoked = self._operator.issue_token("operator")
         self._operator.revoke_token(revoked.token_sha256)
         self.tokens = {role: cluster.admin.read_token(role) for role in STAFF} | {
@@ -177,6 +182,7 @@ class Scenario:
                 "signed_profile": sign_context(self._signing_key, context, "confirmation"),
             },
             "{member_id}": {"discount_percent": 10, "reason": "Repeated rows"},
+            "trial": {"rules": [DenyAll()], "update_count": 1},
             "webhook": self._webhook,
             "currency": {"decimal_count": 2},
             "reconciliation": {"revenue_cents_by_month": {}, "payments": []},

@@ -73,8 +73,13 @@ WEBHOOK = Write(
     {"url": "https://a.invalid/", "secret": create_secret()},
 )
 WEBHOOKS = WEBHOOK, Write("DELETE /v1/members/{member_id}/webhook", "operator")
+TRIALS = (
+    Write("PUT /v1/members/{member_id}/trial", "member", {"rules": [DenyAll()]}),
+    Write("DELETE /v1/members/{member_id}/trial", "member"),
+)
 OPPOSITE_PAIRS = [
     WEBHOOKS,
+    TRIALS,
     PAUSES,
     PAY_RULES,
     create_pair("PUT /v1/training/policy", {"learning_rate": 0.1}, {"learning_rate": 0.2}),
@@ -234,6 +239,8 @@ async def create_api(write=None, earlier_write=None):
     )
     transport = httpx.ASGITransport(create_app(services))
     api = MemoryApi(ledger, store, httpx.AsyncClient(transport=transport, base_url="https://localhost"))
+    if earlier_write == TRIALS[1]:
+        await api.complete_write(TRIALS[0])
     if earlier_write:
         await api.complete_write(earlier_write)
     return api

@@ -15,6 +15,7 @@ from guildhall.agent.profile_guard import ProfileGuard
 from guildhall.agent.renewal import run_until_renewal
 from guildhall.agent.service import AgentService, ReplyInterceptor
 from guildhall.agent.shares import ShareRunner
+from guildhall.agent.trials import TrialResponder
 from guildhall.agent.update_log import UpdateLogger
 from guildhall.agent.visits import VisitRunner, prepare_passes
 from guildhall.agent.warm_up import warm_up_agent
@@ -74,7 +75,11 @@ def _prepare_model(config: AgentConfig) -> FlatModel | None:
 
 
 def _create_runner(
-    config: AgentConfig, model: FlatModel, dataset: Dataset, sample_seconds: float
+    config: AgentConfig,
+    model: FlatModel,
+    dataset: Dataset,
+    sample_seconds: float,
+    responder: TrialResponder | None = None,
 ) -> VisitRunner:
     if (disclosure := get_disclosure(config)) == Disclosure.MEMBERS:
         return VisitRunner(model, dataset, config.region, sample_seconds)
@@ -83,7 +88,9 @@ def _create_runner(
         return VisitRunner(model, dataset, config.region, sample_seconds, *noise)
     checker = ProbeChecker(config.data_directory / f"probe-mismatch-{config.name}.txt")
     custodian_key = config.custodian_key or ""
-    return ShareRunner(model, dataset, config.region, sample_seconds, custodian_key, *noise, checker)
+    return ShareRunner(
+        model, dataset, config.region, sample_seconds, custodian_key, *noise, checker, responder
+    )
 
 
 async def _follow_config(config_file: ConfigFile, intercept_reply: ReplyInterceptor | None) -> None:
@@ -165,6 +172,7 @@ async def _serve_config(
     visit_log = VisitLog(get_log_directory(config.data_directory, config.name))
     log_reply = UpdateLogger(visit_log).log_reply
     guard = ProfileGuard(config.data_directory / f"profile-{config.name}.toml", config.profile, model.digest)
+    responder = TrialResponder(config.model)
 
     async def serve_dataset(dataset: Dataset) -> None:
         # Without a session, the node is not visited, and its member can use another.
@@ -172,7 +180,9 @@ async def _serve_config(
             await run_until_renewal(config, _log_periodically(shortage))
         while True:
             logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)
-            runner = _create_runner(config, model, dataset, sample_seconds)
+            runner = _create_runner(
+                config, model, dataset, sample_seconds, responder if config.allow_trials else None
+            )
             service = AgentService(
                 config,
                 runner,
@@ -184,7 +194,7 @@ async def _serve_config(
             )
             await run_until_renewal(config, service.run())
 
-    with contextlib.closing(visit_log):
+    with contextlib.closing(visit_log), contextlib.closing(responder):
         await serve_datasets(config, serve_dataset)
 
 

@@ -5,7 +5,7 @@ import contextlib
 import functools
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
@@ -30,6 +30,8 @@ from guildhall.wire.agent_messages import (
     Pong,
     Route,
     ShareReply,
+    TrialReply,
+    TrialRequest,
     VetoReply,
     VisitFailed,
     VisitRequest,
@@ -101,6 +103,8 @@ class AgentService:
                     self._answer_ping(connection, request)
                 elif isinstance(request, ModelUpdate):
                     self._runner.receive_model(request)
+                elif isinstance(request, TrialRequest):
+                    self._start_trial_reply(connection, request)
                 elif not self._answer_inline(connection, request):
                     arrival_time = _get_arrival_time(connection, request)
                     await self._request_limit.acquire()
@@ -116,6 +120,13 @@ class AgentService:
         if ping.is_excluded:
             self._log_exclusion()
         self._send_reply(connection, ping, Pong(ping.send_time), time.monotonic())
+
+    def _start_trial_reply(self, connection: Connection, request: TrialRequest) -> None:
+        async def send_reply(reply: Awaitable[TrialReply]) -> None:
+            self._send_with_consent(connection, await reply)
+
+        if responder := self._runner.trial_responder:
+            self._tasks.create_task(send_reply(responder.start_reply(request)))
 
     def _answer_inline(self, connection: Connection, request: Message) -> bool:
         """Answer request if it is a short pass, a Ping or a ModelUpdate, and return whether it was.

@@ -28,6 +28,7 @@ from guildhall.api.routes import (
     proofs,
     restores,
     tokens,
+    trials,
     webhooks,
 )
 from guildhall.errors import UnavailableError
@@ -42,6 +43,7 @@ GROUPS = [
         models,
         credit,
         profiles,
+        trials,
         datasets,
         members,
         webhooks,

@@ -31,6 +31,7 @@ from guildhall.schemas.operations import TICKET_HEADER, UPLOAD_SECONDS_PER_BYTE,
 from guildhall.schemas.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
 from guildhall.schemas.problems import AuthenticationError, SupersededError
 from guildhall.schemas.quality import Quality
+from guildhall.schemas.trials import DEFAULT_UPDATE_COUNT, TrialReport, TrialRequest
 from guildhall.schemas.webhooks import DEFAULT_NODE_TIMEOUT_SECONDS, WebhookInfo, WebhookRequest
 from guildhall.system.durable_files import replace_file_atomically
 from guildhall.transport.http import FailoverSession, QueryValue
@@ -245,6 +246,22 @@ class Client:
         if context.terms.version == base_version:
             body = signing.authorize_edit(self.key_directories, context, body, shown_profile)
         return self._call("PUT", path, schemas.ProfileReceipt, body, uses_ticket)
+
+    def start_trial(
+        self, member_id: str, rules: Sequence[Rule], update_count: int = DEFAULT_UPDATE_COUNT
+    ) -> TrialReport:
+        """Measure a whole draft profile on the member's next applied updates. This vetoes nothing."""
+        body = TrialRequest(tuple(rules), update_count)
+        return self._call("PUT", f"{_get_member_path(member_id)}/trial", TrialReport, body)
+
+    def get_trial(self, member_id: str, revenue_cents: int | None = None) -> TrialReport:
+        """revenue_cents defaults to that of the latest settled month."""
+        return self._call(
+            "GET", f"{_get_member_path(member_id)}/trial", TrialReport, revenue_cents=revenue_cents
+        )
+
+    def stop_trial(self, member_id: str) -> TrialReport:
+        return self._call("DELETE", f"{_get_member_path(member_id)}/trial", TrialReport)
 
     def get_signing_context(self, member_id: str) -> schemas.SigningContext:
         return self._call("GET", f"{_get_member_path(member_id)}/signing-context", schemas.SigningContext)

@@ -232,6 +232,9 @@ class AgentConfig(Settings, frozen=True, kw_only=True):
     # Both disclose the text to the service; see docs/privacy.md. Enable them only for public data.
     allow_token_activations: bool = False
     allow_embedding_gradients: bool = False
+    # Lets the member see what a draft profile would cost. It is off because a protected node then discloses a
+    # few numbers per update, for rules that the service names; see journal/trials.md. Other nodes ignore it.
+    allow_trials: bool = False
     # From `guildhall node pin-profile`. With None, the node adopts the first keys that the service shows it.
     profile: EnforcedProfile | None = None
 

@@ -22,6 +22,7 @@ from guildhall.wire.agent_messages import (
     Rejection,
     RenewCertificate,
     Route,
+    TrialRequest,
     VisitRequest,
 )
 from guildhall.wire.model_messages import ModelUpdate
@@ -73,7 +74,7 @@ async def connect_to_worker(
     return connection
 
 
-async def receive_request(connection: Connection) -> Route | VisitRequest | ModelUpdate | Ping:
+async def receive_request(connection: Connection) -> Route | VisitRequest | ModelUpdate | Ping | TrialRequest:
     """Return the worker's next message. Raises PermissionDeniedError if rejected."""
     message: MessageToAgent = await connection.receive_message()
     if isinstance(message, Rejection):

@@ -21,6 +21,7 @@ from guildhall.config import Disclosure, Endpoint, MemberCount, Region
 from guildhall.formats.entries import NOISE_NONCE_BYTES
 from guildhall.wire.model_messages import ModelDigest, ModelUpdate, ProbeGradient
 from guildhall.wire.step_messages import Message, SessionKey
+from guildhall.wire.trial_messages import TrialMeasurement, TrialQuery
 
 # An agent and a worker must have the same version, which MESSAGE_RELEASE introduced. Every field that is
 # added to Hello or Route needs a default, so that the receiver can name a mismatch.
@@ -76,6 +77,7 @@ class Hello(Message, frozen=True):
     # See AgentConfig.
     min_member_count: MemberCount = 1
     message_version: int = 0
+    allows_trials: bool = False
 
 
 class SignedRenewal(Struct, frozen=True):
@@ -273,6 +275,21 @@ class Ping(Message, frozen=True):
     is_excluded: bool = False
 
 
+class TrialRequest(Message, frozen=True):
+    """Follows a protected visit whose update was applied, if the node allows trials. No step waits for it."""
+
+    visit: VisitKey
+    query: TrialQuery
+
+
+class TrialReply(Message, frozen=True):
+    visit: VisitKey
+    # None after a failure, and with is_skipped.
+    measurement: TrialMeasurement | None
+    # Whether the node was busy with another trial, or no longer has the update.
+    is_skipped: bool = False
+
+
 VisitRequest = ForwardRequest | BackwardRequest | LocalRequest | ShareRequest
 VisitReply = (
     ForwardReply
@@ -284,5 +301,5 @@ VisitReply = (
     | InputsMissing
     | VisitFailed
 )
-MessageFromAgent = Hello | VisitReply | Pong
-MessageToAgent = Route | Rejection | VisitRequest | ModelUpdate | Ping
+MessageFromAgent = Hello | VisitReply | Pong | TrialReply
+MessageToAgent = Route | Rejection | VisitRequest | ModelUpdate | Ping | TrialRequest

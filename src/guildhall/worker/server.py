@@ -36,6 +36,7 @@ from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.training import Components, EpochTrainer
+from guildhall.worker.trials import TrialRunner
 
 TICK_SECONDS = 0.05
 HELLO_TIMEOUT_SECONDS = 30.0
@@ -66,6 +67,7 @@ class WorkerServer:
         model = scoring.model
         self.sessions = SessionRegistry()
         self.runner = ComputationRunner()
+        self.trials = TrialRunner(model, self.sessions, replicas.get_asset)
         self._config = config
         self._replicas = replicas
         self._admission = AgentAdmission(
@@ -87,6 +89,7 @@ class WorkerServer:
             passes=passes,
             runner=self.runner,
             custodians=CustodianLinks(config, self._handle_custodian_change),
+            trials=self.trials,
         )
         self._congestion_detector = self._components.peers.congestion_detector
         self._trainer: EpochTrainer | None = None
@@ -177,6 +180,7 @@ class WorkerServer:
             raise
         finally:
             self.sessions.remove_session(connection)
+            self.trials.handle_disconnect(session)
             if trainer := self._trainer:
                 now = time.monotonic()
                 trainer.perform_actions(trainer.shard.handle_disconnect(session, now, is_invalid=is_invalid))
@@ -190,6 +194,8 @@ class WorkerServer:
         if isinstance(message, agent_messages.Pong):
             queue_seconds = cast(Connection, session.link).measure_queue_seconds()
             self.sessions.record_pong(session, message.send_time, now, queue_seconds)
+        elif isinstance(message, agent_messages.TrialReply):
+            self.trials.handle_reply(session, message)
         elif isinstance(message, agent_messages.VisitReply) and (trainer := self._trainer):
             if isinstance(message, agent_messages.FirstReply):
                 session.queue_seconds = cast(Connection, session.link).measure_queue_seconds()

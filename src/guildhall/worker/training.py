@@ -53,6 +53,7 @@ from guildhall.worker.sessions import SessionRegistry
 from guildhall.worker.shard import Decision, Shard, ShardAction
 from guildhall.worker.share_requests import ShareRequests
 from guildhall.worker.shares import ShareCollector, ShareServices
+from guildhall.worker.trials import StepResults, TrialRunner
 from guildhall.worker.updates import ShardUpdates
 
 T = TypeVar("T")
@@ -73,6 +74,7 @@ class Components:
     passes: VisitPasses
     runner: ComputationRunner
     custodians: CustodianLinks
+    trials: TrialRunner
 
 
 class EpochTrainer:
@@ -258,7 +260,20 @@ class EpochTrainer:
         baseline_task = start_baseline()
         next_model = self._start_task(self._receive_model(plan.step + 1))
         unscored_updates = {index: each for index, each in updates.applied.items() if index not in scores}
-        self._start_task(self._send_scores(plan, parent, unscored_updates, scores, baseline_task, next_model))
+        scores_task = self._start_task(
+            self._send_scores(plan, parent, unscored_updates, scores, baseline_task, next_model)
+        )
+        components.trials.offer_step(
+            StepResults(
+                plan,
+                parent,
+                decisions,
+                updates.applied,
+                scores_task,
+                baseline_task,
+                self.shard.get_skill_totals,
+            )
+        )
         model = await next_model
         self.shard.advance_skill_totals(decisions)
         return model
@@ -302,7 +317,7 @@ class EpochTrainer:
         known_scores: dict[int, UpdateScore],
         shared_baseline: asyncio.Future[Shared[SharedBaseline]],
         next_model: asyncio.Future[Shared[ModelState]],
-    ) -> None:
+    ) -> dict[int, UpdateScore]:
         baseline = (await shared_baseline).value
         has_other_hosts = len(self._peer_names) > len(self._host.worker_names)
         results = await score_updates(
@@ -320,6 +335,7 @@ class EpochTrainer:
             else None,
         )
         self._send_to_leader(message)
+        return scores
 
     async def _receive_probe(self, step: int, skill: str) -> SharedProbe | None:
         probe: Shared[SharedProbe | None] = await self._host.receive_value(step, f"{PROBE}/{skill}")

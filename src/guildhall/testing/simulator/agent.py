@@ -101,6 +101,8 @@ class SimulatedAgent:
                     connection.send_message(messages.Pong(send_time))
                 case ModelSnapshot() | ModelDelta():
                     self._receive_model(request)
+                case messages.TrialRequest():
+                    raise AssertionError("this node has not allowed trials")
                 case _:
                     delay_seconds = self._draw_computation_seconds() + self._get_extra_seconds()
                     self._process.call_later(

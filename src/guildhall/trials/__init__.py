@@ -1,0 +1,1 @@
+"""Measures draft rules on applied updates, outside the steps. See journal/trials.md."""
