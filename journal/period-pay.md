@@ -157,6 +157,15 @@ The same cooperative, all protected, in steps 0 to 128. Cells are the lowest set
 We had expected the ratio to make the bound unnecessary. But a visit of period 8 scores half as much per sample in a step that clips every update, which is beyond the tolerance of a third.
 So a dominant step after step 32 could still cost a member with a long period about a quarter. No run had such a step.
 
+The change left the other members' pay as it was. These are percentages per sample on three new seeds, with half of 48 members protected and the command of [the rule's own entry](continuous-settlement.md#pay).
+
+| Member | Learning, CLINC150 | Learning, synthetic | Converged, CLINC150 | Converged, synthetic |
+| --- | --- | --- | --- | --- |
+| Random or flipped labels | 12-15 | 0-8 | 1 | 0 |
+| Joiner | 100 | 100 | 98-104 | 99-100 |
+| Hard, rare or more rows | 100-110 | 100-115 | 98-104 | 99-100 |
+| 61 repeated rows | 26-100 | 10-114 | 15-36 | 1-5 |
+
 ## The first minute with one distant member
 
 The target is 85% of the reference rate in the first minute, with one member at 0.9 s. Each wait costs about 0.8 s, so at 8 steps/s it allows 11 waits after the five steps of warm-up.
