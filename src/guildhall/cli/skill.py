@@ -11,8 +11,9 @@ from rich.table import Column, Table
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import DialectOption, JsonOption, print_json
 from guildhall.client import Client
+from guildhall.data.probes import read_probe
 from guildhall.errors import InvalidInputError
-from guildhall.member.skills import read_probe, verify_probe
+from guildhall.member.skills import verify_probe
 from guildhall.schemas import RECOMMENDED_PROBE_SAMPLES
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Register, verify and list skills.")

@@ -29,6 +29,7 @@ from guildhall.proofs.checkpoints import AuditedCheckpoint, CheckpointBody, Proo
 from guildhall.proofs.signatures import Signature
 from guildhall.schemas.operations import TICKET_HEADER, UPLOAD_SECONDS_PER_BYTE, get_traits
 from guildhall.schemas.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
+from guildhall.schemas.probe_files import ProbeExamples, ProbeFile, ProbeFormat
 from guildhall.schemas.problems import AuthenticationError, SupersededError
 from guildhall.schemas.quality import Quality
 from guildhall.schemas.trials import DEFAULT_UPDATE_COUNT, TrialReport, TrialRequest
@@ -286,6 +287,13 @@ class Client:
         """With has_own_labels, the model needs no task for the skill, and examples may have any labels."""
         body = schemas.SkillRequest(list(examples), allow_small_probe, has_own_labels)
         return self._call("PUT", _get_skill_path(name), schemas.Skill, body)
+
+    def get_probe_format(self, has_own_labels: bool = False) -> ProbeFormat:
+        return self._call("GET", "/probe-format", ProbeFormat, has_own_labels=has_own_labels)
+
+    def parse_probe(self, file: ProbeFile) -> ProbeExamples:
+        """Uploads all of file. data.probes.read_probe parses a file on this machine instead."""
+        return self._call("POST", "/probe-examples", ProbeExamples, file)
 
     def download_probe(self, name: str, model_version: int | None = None) -> bytes:
         """Return the input of data.batch.decode_batch."""

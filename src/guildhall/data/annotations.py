@@ -8,6 +8,7 @@ from guildhall.data.documents import RejectedRowError
 from guildhall.data.rows import OTHER_LABEL_NAMES, SECOND_TEXT_NAMES, Values
 from guildhall.errors import InvalidInputError
 
+REJECTING_ANSWERS = ("reject", "ignore")
 _SECOND_TEXT_NAMES = frozenset(SECOND_TEXT_NAMES)
 _TARGET_NAMES = frozenset((*OTHER_LABEL_NAMES, "spans", "ner_tags"))
 
@@ -15,7 +16,7 @@ _TARGET_NAMES = frozenset((*OTHER_LABEL_NAMES, "spans", "ner_tags"))
 def apply_annotations(values: Values, class_names: Mapping[str, Sequence[str]]) -> None:
     """Replace each class index by its name. Raises InvalidInputError."""
     # Prodigy keeps the suggested label in a row that it exports with such an answer.
-    if "answer" in values and (answer := str(values["answer"]).strip().lower()) in ("reject", "ignore"):
+    if "answer" in values and (answer := str(values["answer"]).strip().lower()) in REJECTING_ANSWERS:
         raise RejectedRowError(f"has answer={answer!r}, so its annotator did not accept it")
     if "lacks_annotation" in values:
         raise RejectedRowError("is a task of Label Studio without a submitted annotation")

@@ -23,11 +23,11 @@ from guildhall.accounting.profiles import Rules
 from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.config import Endpoint
 from guildhall.data.examples import Example
+from guildhall.data.probes import MAX_PROBE_SAMPLES as MAX_PROBE_SAMPLES
 from guildhall.errors import InvalidInputError
 
 MAX_PAGE_SIZE = 1000
 MAX_REVIEW_SIZE = 8192
-MAX_PROBE_SAMPLES = 4096
 MAX_VALIDATION_SAMPLES = 1 << 20
 # A smaller probe represents its skill poorly, so registering one needs allow_small_probe.
 RECOMMENDED_PROBE_SAMPLES = 256

@@ -70,6 +70,8 @@ TRAITS_BY_OPERATION = {
     "POST /v1/months/{month}/settlement": Traits("bulk"),
     "GET /v1/months/{month}/settlement/preview": Traits("bulk"),
     "PUT /v1/pay-rules": Traits(subject="pay-rules"),
+    "POST /v1/probe-examples": Traits("bulk"),
+    "GET /v1/probe-format": Traits("bulk"),
     "GET /v1/quality": Traits("bulk"),
     "POST /v1/restore/reconciliation": Traits("bulk"),
     "POST /v1/restore/review": Traits("bulk"),

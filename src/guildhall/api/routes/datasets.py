@@ -291,6 +291,12 @@ async def _tokenize_examples(
 ) -> T:
     if len(examples) > max_sample_count:
         raise InvalidInputError(f"sample_count={len(examples)} exceeds {max_sample_count=}")
+    await require_tokenizer(context)
+    return await asyncio.to_thread(encode, context.view.control.manifest.model, examples, max_sample_count)
+
+
+async def require_tokenizer(context: RequestContext) -> None:
+    """Load the model's tokenizer. Raises UnavailableError unless it is the one that the ledger names."""
     manifest = context.view.control.manifest
     try:
         tokenizer = await context.services.tokenizers.get_value(
@@ -305,7 +311,6 @@ async def _tokenize_examples(
             f"this API server's tokenizer has {digest=} instead of {manifest.tokenizer_digest!r}; "
             "the operator must correct the tokenizer's files and restart the server"
         )
-    return await asyncio.to_thread(encode, manifest.model, examples, max_sample_count)
 
 
 async def _require_disjoint(description: str, first: Batch, second: Batch) -> None:
