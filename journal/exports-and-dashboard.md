@@ -58,5 +58,5 @@ print(pipeline("text-classification", model, tokenizer=tokenizer)("Where is my p
 Open an API server's URL in a browser and paste a token. The browser warns about the certificate until you import the CA file.
 The page shows the loss, cluster health, profiles, entries and settlements. A member sees only its own figures, and a treasurer no profiles. A table shows at most 500 members; search for the others.
 
-The page only reads, and some figures can be half a minute old. Its URL can be shared, because the token stays in the
+A member can also [change its rules](rules-in-the-dashboard.md). Some figures can be half a minute old. Its URL can be shared, because the token stays in the
 tab's session storage. It contacts no other host, so if its server is down, open another.

@@ -56,6 +56,7 @@ def test_operator_follows_the_administration_page(clients, replacements, receive
     runner.run_section("Connect")
     output = runner.run_section("Inspect the cluster")
     assert all(text in output for text in ("Leader: orchestrator-0", "Totals at", "member-000-node-0"))
+    assert re.search(r"sentiment\W+accuracy\W+[01]\.\d{3} \(\d\.\d{3}\)", output)
     assert re.search("northern-clinic.*departed", runner.run_section("Admit and remove members"))
     assert (tmp_path / "northern-clinic.token").stat().st_mode & 0o777 == 0o600
 

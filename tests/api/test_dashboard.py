@@ -23,6 +23,7 @@ from tests.support.chromium import (
     click_element,
     launch_chromium,
     list_low_contrast_texts,
+    open_dashboard,
     requires_chromium,
     submit_token,
 )
@@ -70,25 +71,8 @@ def settlement(cluster, clients):
 
 @pytest.fixture(params=[1280, 390])
 def page(request, cluster, browser):
-    """Fails on a script error, a policy violation, a request to another origin or horizontal overflow."""
-    origin, errors, messages, urls = cluster.admin.api_urls[0], [], [], []
-    viewport = {"width": request.param, "height": 800}
-    # The cluster's own authority is not in the browser's trust store.
-    with browser.new_context(
-        ignore_https_errors=True, viewport=viewport, timezone_id="America/Lima"
-    ) as context:
-        context.set_default_timeout(TIMEOUT_MS)
-        page = context.new_page()
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("console", lambda message: messages.append(message.text))
-        page.on("request", lambda request: urls.append(request.url))
-        assert "default-src 'none'" in page.goto(origin).headers["content-security-policy"]
+    with open_dashboard(browser, cluster.admin.api_urls[0], request.param) as page:
         yield page
-        page.unroute_all(behavior="ignoreErrors")
-        assert page.evaluate("document.documentElement.scrollWidth") <= request.param
-    assert errors == []
-    assert [message for message in messages if "Content Security Policy" in message] == []
-    assert [url for url in urls if not url.startswith(f"{origin}/")] == []
 
 
 @contextlib.contextmanager
@@ -315,16 +299,23 @@ def test_long_table_is_cut_and_the_search_finds_an_omitted_member(cluster, page)
     expect(page.locator("#members tbody td")).to_have_text(["z-1999", "1,999"])
 
 
-def test_rules_in_force_are_shown_beside_a_pending_edit(cluster, clients, page):
+def test_edit_is_pending_while_a_step_is_in_flight_and_in_force_during_a_pause(cluster, clients, page):
     in_force = edit_profile(clients, "member-003", [MaxUpdateNorm(1000)])
     wait_for_entry(clients, "member-003", in_force.effective_step)
     sections = page.locator("#profile section")
     with pause_training(cluster, clients):
         for limit in 2000, 3000, 4000:
             receipt = edit_profile(clients, "member-003", [MaxUpdateNorm(limit)])
+        # As if the edits had been saved while the last step was in flight.
+        version, state = clients["auditor"].get_status().model_version - 1, {"steps_in_flight": 1}
+        patch_response(page, "**/v1/health", lambda health: health["status"].update(model_version=version))
+        patch_response(page, "**/v1/status", lambda status: status.update(state))
         submit_token(page, cluster.admin.read_token("member-003"))
         expect(sections.locator(".badge")).to_have_text(["In force", "Pending"])
         expect(sections).to_contain_text(["limit=1000", "limit=4000"])
+        state["steps_in_flight"] = 0
+        expect(sections).to_contain_text([re.compile("In force in every step from now on.*limit=4000")])
+        page.unroute_all(behavior="wait")
         expect(page.locator("#training-state")).to_have_text("Paused")
         expect(page.locator("#pause")).to_contain_text("The operator has paused training.")
         expect(page.locator("#explanation")).to_contain_text("recent entries")

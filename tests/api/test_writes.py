@@ -6,9 +6,8 @@ import pytest
 
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
 from guildhall.data.batch import decode_batch
-from guildhall.data.probes import read_probe
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
-from guildhall.member.skills import verify_probe
+from guildhall.member.skills import read_probe, verify_probe
 from guildhall.schemas.problems import AuthenticationError
 from guildhall.transport.certificates import create_key_and_request
 from tests.support.api import (

@@ -8,8 +8,8 @@ from guildhall.data.batch import FITTED_ROW, MEASURED_ROW
 from guildhall.data.documents import Example
 from guildhall.data.examples import encode_examples
 from guildhall.data.own_labels import encode_own_labels
-from guildhall.data.probes import read_probe
 from guildhall.errors import InvalidInputError
+from guildhall.member.skills import read_probe
 from guildhall.models.factory import build_model
 from tests.support.models import TEXT_SPEC, create_variant_spec
 from tests.support.task_kinds import MIXED_SPEC

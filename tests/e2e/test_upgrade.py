@@ -53,6 +53,14 @@ def assert_released_state(release, client):
         assert_released_values(client.get_entries(entry["member_id"], entry["step"], 1).entries, [entry])
 
 
+def assert_quality_spans_the_upgrade(release, client):
+    points = client.get_quality(point_count=512).points
+    assert any(point.version <= release.model_version for point in points) == (release.format_version >= 3)
+    for point in points:
+        has_metrics = {quality.metric is not None for quality in point.tasks.values()}
+        assert has_metrics == {point.version > release.model_version}
+
+
 def assert_entry_verifies(cluster, member_id, step):
     with cluster.create_client(member_id) as client:
         model = client.get_model_manifest(step).manifest.model
@@ -99,6 +107,7 @@ def test_released_cluster_opens_whole_and_continues(release, cluster, tmp_path):
         )
         wait_for_steps(cluster, 10)
         operator.set_paused(True)
+        assert_quality_spans_the_upgrade(release, operator)
 
         assert_entry_verifies(cluster, "open", applied.step)
         for entry in release.expected["entries"].values():

@@ -118,3 +118,9 @@ def test_constant_scores_have_no_correlation():
     readout = Readout(None, None, np.arange(7), np.tile([0.7, 0.3], (7, 1)))
     logits = np.random.default_rng(0).normal(size=(7, 2))
     assert math.isnan(kind.compute_held_out_metric(kind.sum_predictions(logits, readout, 0.0)))
+
+
+def test_default_metric_compares_probabilities_by_their_likeliest_class():
+    kind = get_kind(MIXED_SPEC, 0)
+    readout = Readout(None, None, np.arange(3), np.array([[0.8, 0.2], [0.4, 0.6], [0.1, 0.9]]))
+    assert kind.sum_predictions(np.eye(2)[[0, 1, 0]], readout, 0.0).tolist() == [2, 3]

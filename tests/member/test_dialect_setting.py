@@ -5,10 +5,10 @@ import pytest
 from guildhall.cluster import genesis
 from guildhall.cluster.spec import ClusterSpec
 from guildhall.config import AgentConfig, FileSource, load_config, write_config
-from guildhall.data.probes import read_probe
 from guildhall.errors import InvalidInputError
 from guildhall.member.enrollment import enroll_node
 from guildhall.member.node_data import index_current_files, stream_left_out_rows
+from guildhall.member.skills import read_probe
 from tests.support.models import STANDIN_SPEC
 
 

@@ -1,7 +1,7 @@
 import pytest
 
-from guildhall.data.probes import read_probe
 from guildhall.errors import InvalidInputError
+from guildhall.member.skills import read_probe
 from tests.support.members import write_risk_examples
 from tests.support.models import STANDIN_SPEC
 

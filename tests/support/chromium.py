@@ -79,3 +79,26 @@ def list_low_contrast_texts(page):
         const elements = [...document.body.querySelectorAll("*")].filter((each) => each.checkVisibility());
         return elements.filter(hasText).filter(hasLowContrast).map((element) => element.textContent);
     }""")
+
+
+@contextlib.contextmanager
+def open_dashboard(browser, origin, width):
+    """Fails on a script error, a policy violation, a request to another origin or horizontal overflow."""
+    errors, messages, urls = [], [], []
+    viewport = {"width": width, "height": 800}
+    # The cluster's own authority is not in the browser's trust store.
+    with browser.new_context(
+        ignore_https_errors=True, viewport=viewport, timezone_id="America/Lima"
+    ) as context:
+        context.set_default_timeout(TIMEOUT_MS)
+        page = context.new_page()
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("console", lambda message: messages.append(message.text))
+        page.on("request", lambda request: urls.append(request.url))
+        assert "default-src 'none'" in page.goto(origin).headers["content-security-policy"]
+        yield page
+        page.unroute_all(behavior="ignoreErrors")
+        assert page.evaluate("document.documentElement.scrollWidth") <= width
+    assert errors == []
+    assert [message for message in messages if "Content Security Policy" in message] == []
+    assert [url for url in urls if not url.startswith(f"{origin}/")] == []

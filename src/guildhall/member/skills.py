@@ -11,6 +11,8 @@ from guildhall.data.own_labels import encode_own_labels
 from guildhall.data.probes import read_probe
 from guildhall.errors import IntegrityError, NotFoundError
 
+__all__ = ["read_probe", "verify_probe"]
+
 
 def verify_probe(client: Client, name: str, path: Path, dialect: DialectName = "auto") -> str:
     """Return the SHA-256 of the examples at path, as this machine encodes them for the cooperative's model.

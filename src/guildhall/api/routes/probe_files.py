@@ -8,7 +8,7 @@ from guildhall import schemas
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
-from guildhall.api.routes.datasets import MAX_PROBE_BODY_BYTES, require_tokenizer
+from guildhall.api.routes.datasets import require_tokenizer
 from guildhall.data.annotations import REJECTING_ANSWERS
 from guildhall.data.probes import MAX_PROBE_SAMPLES, get_probe_schema, read_probe
 from guildhall.data.rows import BASIC_SCHEMA, COLUMN_NAMES, QUALIFIER_NAMES
@@ -20,6 +20,8 @@ group = OperationGroup("probe files")
 # A list in a cell is parsed in one call that holds the interpreter lock, so its length bounds the delay of
 # other requests. Only a table's cell can span lines, and no accepted file is a table.
 MAX_LINE_LENGTH = 1 << 15
+# Such lists take up to 2.4 CPU seconds per MiB.
+MAX_FILE_BODY_BYTES = 2 << 20
 
 
 @group.add_operation("GET", "/v1/probe-format", ("operator", "member"))
@@ -38,15 +40,13 @@ def describe_probe_format(spec: ModelSpec, has_own_labels: bool) -> ProbeFormat:
         folds_separators=schema != BASIC_SCHEMA,
         max_line_length=MAX_LINE_LENGTH,
         # The rest is for the other fields of the body.
-        max_content_bytes=MAX_PROBE_BODY_BYTES - 1024,
+        max_content_bytes=MAX_FILE_BODY_BYTES - 1024,
         max_example_count=MAX_PROBE_SAMPLES,
         recommended_example_count=schemas.RECOMMENDED_PROBE_SAMPLES,
     )
 
 
-@group.add_operation(
-    "POST", "/v1/probe-examples", ("operator", "member"), max_body_bytes=MAX_PROBE_BODY_BYTES
-)
+@group.add_operation("POST", "/v1/probe-examples", ("operator", "member"), max_body_bytes=MAX_FILE_BODY_BYTES)
 async def parse_probe(context: RequestContext, body: ProbeFile) -> ProbeExamples:
     """Return the distinct examples of a file. An error names the line, but never quotes it."""
     await require_tokenizer(context)

@@ -1,4 +1,4 @@
-// Authenticated reads of the HTTP API.
+// Authenticated requests to the HTTP API.
 
 const TOKEN_KEY = "guildhall-token";
 const REQUEST_TIMEOUT_MS = 10000;
@@ -20,13 +20,17 @@ export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
 export const storeToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export const removeToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
-export async function fetchJson(path) {
+export const fetchJson = (path) => sendJson("GET", path);
+
+// A write is never repeated automatically, so each ticket has one attempt.
+export async function sendJson(method, path, value, { usesTicket = false, timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
+  const headers = { Authorization: `Bearer ${getToken()}` };
+  if (value !== undefined) headers["Content-Type"] = "application/json";
+  if (usesTicket) headers["Guildhall-Ticket"] = `${(await sendJson("POST", "/tickets")).ticket}.1`;
   let response, body;
   try {
-    response = await fetch(`/v1${path}`, {
-      headers: { Authorization: `Bearer ${getToken()}` },
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-    });
+    const signal = AbortSignal.timeout(timeoutMs);
+    response = await fetch(`/v1${path}`, { method, headers, body: JSON.stringify(value), signal });
     body = JSON.parse(await response.text(), reviveInteger);
   } catch (error) {
     throw new ApiError(NO_RESPONSE_STATUS, error.message);
@@ -46,6 +50,9 @@ export function loadCachedValue(key, loadValue, lifetimeMs = CACHE_LIFETIME_MS) 
   return cachedValues.get(key);
 }
 
+// main.js handles this event.
+export const requestRefresh = () => document.dispatchEvent(new Event("refreshrequest"));
+export const evictCachedValue = (key) => cachedValues.delete(key);
 export const clearCache = () => cachedValues.clear();
 export const fetchCachedJson = (path) => loadCachedValue(path, () => fetchJson(path));
 

@@ -72,8 +72,16 @@ export const createBadge = (style, text) => createElement("span", { class: `badg
 export const createNote = (...children) => createElement("p", { class: "muted" }, ...children);
 export const createHeading = (text) => createElement("h3", {}, text);
 
+export function createButton(action, text, attributes = {}) {
+  return createElement("button", { type: "button", "data-action": action, "data-key": action, ...attributes }, text);
+}
+
 export function createList(items) {
-  return createElement("ul", {}, items.map((item) => createElement("li", {}, item)));
+  return createElement(
+    "ul",
+    {},
+    items.map((item) => createElement("li", {}, item)),
+  );
 }
 
 export function createMetric(label, value, detail) {

@@ -1,4 +1,4 @@
-// Failed requests in plain words. The messages of the browser and the API are written for programmers.
+// Failed requests and actions in plain words. The messages of the browser and the API are written for programmers.
 
 import { ApiError, NO_RESPONSE_STATUS } from "./api.js";
 import { createElement } from "./elements.js";
@@ -28,4 +28,13 @@ export function describeOutage(error) {
   if (error instanceof ApiError && error.status === NO_RESPONSE_STATUS) return [message];
   const summary = createElement("summary", {}, "Details for the operator");
   return [message, createElement("details", { class: "muted" }, summary, error.message)];
+}
+
+// Its message is for the user, who can correct the cause.
+export class InputError extends Error {}
+
+export function describeFailure(error) {
+  if (error instanceof InputError) return error.message;
+  if (error.status in OUTAGE_TEXTS) return `${OUTAGE_TEXTS[error.status]} Try again.`;
+  return `${error instanceof ApiError ? "The service refused this" : "Something failed unexpectedly"}: ${error.message}`;
 }

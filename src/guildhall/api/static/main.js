@@ -6,6 +6,7 @@ import { REFUSAL_TEXTS, describeOutage } from "./errors.js";
 import { createTrainingBadge } from "./overview.js";
 import { PANELS, getPanel } from "./panels.js";
 import { describeInvalidAmount, formatRevenue, getPreviewMonth, parseAmount } from "./revenue.js";
+import "./review.js";
 import { createFragment, getSelection, updateLinks } from "./selection.js";
 import { showSettlementControls } from "./settlement.js";
 
@@ -182,4 +183,5 @@ window.addEventListener("hashchange", () => {
   refreshDashboard();
 });
 document.addEventListener("visibilitychange", refreshDashboard);
+document.addEventListener("refreshrequest", refreshDashboard);
 startSession();

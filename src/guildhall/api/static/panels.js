@@ -1,6 +1,7 @@
 // The page's panels. Each loads and fails by itself, and never shows the content of another selection.
 
 import { loadBreakdown } from "./breakdown.js";
+import { loadDraft } from "./draft.js";
 import { createNote, getElement, setContent } from "./elements.js";
 import { loadEntries } from "./entries.js";
 import { SELECTION_ERROR_TEXTS } from "./errors.js";
@@ -12,7 +13,9 @@ import { loadProfile } from "./profile.js";
 import { loadTaskHistory, loadTasks } from "./quality.js";
 import { getSelection } from "./selection.js";
 import { loadSettlement } from "./settlement.js";
+import { loadSkills } from "./skills.js";
 import { loadStep } from "./step.js";
+import { loadTrial } from "./trial.js";
 
 // On a touch screen, :hover persists after a tap.
 const INTERACTION_SELECTOR = `:has(:focus-visible), ${matchMedia("(hover: hover)").matches ? ":hover" : ":active"}`;
@@ -111,6 +114,9 @@ export const PANELS = [
   createMemberPanel("entries", loadEntries, ["entries"]),
   createMemberPanel("explanation", loadExplanation),
   createMemberPanel("profile", loadProfile, ["profile"]),
+  new Panel("draft", loadDraft),
+  new Panel("skills", loadSkills),
+  new Panel("trial", loadTrial, ["revenue"]),
   new Panel("step", loadStep, ["step"]),
   new Panel("settlement", loadSettlement, ["month", "revenue"]),
   createMemberPanel("breakdown", loadBreakdown, ["month", "revenue"]),

@@ -4,13 +4,19 @@ import { fetchCachedJson, fetchJson, loadCachedValue } from "./api.js";
 import { createBadge, createElement, createHeading, createList, createNote } from "./elements.js";
 import { formatInteger } from "./format.js";
 import { createLink } from "./selection.js";
-import { describeRule, describeRunningTotal, formatRule } from "./wording.js";
+import { describeHeldOutGain, describeRule, describeRunningTotal, formatRule } from "./wording.js";
+
+// A replica replays entries for these.
+const GAINS_LIFETIME_MS = 5000;
 
 export const canReadProfiles = (identity) => identity.role !== "treasurer";
 export const fetchProfile = (memberId, version) => fetchCachedJson(`/members/${memberId}/profile?version=${version}`);
 
 const hasRunningTotal = (rule) => rule.type === "max_total_skill_gain";
-const isPending = (profile, modelVersion) => profile.version > 0 && profile.effective_step >= modelVersion;
+const isPending = (profile, modelVersion) => profile.version > 0 && profile.effective_step > modelVersion;
+
+// By member ID, a version that was acknowledged before a moment at which no step was in flight.
+const pinnedVersions = new Map();
 
 export async function loadProfile({ identity, health, selection }) {
   if (!canReadProfiles(identity)) return [];
@@ -22,8 +28,10 @@ export async function loadProfile({ identity, health, selection }) {
   const inForce = await findProfileInForce(memberId, latest, modelVersion);
   const sections = [];
   if (version >= inForce.version) {
-    const state = [createBadge("success", "In force"), ` from step ${formatInteger(inForce.effective_step)}`];
-    sections.push(createSection(inForce, state, await loadRunningTotals(memberId, inForce, modelVersion)));
+    const step = formatInteger(inForce.effective_step);
+    const text = isPending(inForce, modelVersion) ? " in every step from now on" : ` from step ${step}`;
+    const measurements = await loadMeasurements(memberId, inForce, modelVersion);
+    sections.push(createSection(inForce, [createBadge("success", "In force"), text], measurements));
   }
   if (version > inForce.version) {
     const text = ` applies from step ${formatInteger(profile.effective_step)}, which is not committed yet`;
@@ -40,10 +48,15 @@ export async function loadProfile({ identity, health, selection }) {
   return [...sections, createElement("nav", { "aria-label": "Profile versions" }, links)];
 }
 
-// Uses binary search, because any number of edits can be pending during a pause.
+// Uses binary search, because any number of edits can be pending while a step is stalled.
 async function findProfileInForce(memberId, latest, modelVersion) {
-  if (!isPending(latest, modelVersion)) return latest;
-  let committedVersion = 0;
+  if (!isPending(latest, modelVersion) || pinnedVersions.get(memberId) === latest.version) return latest;
+  // Paused training may never reach effective_step. This read must follow that of latest.
+  if ((await fetchJson("/status")).steps_in_flight === 0) {
+    pinnedVersions.set(memberId, latest.version);
+    return latest;
+  }
+  let committedVersion = Math.min(pinnedVersions.get(memberId) ?? 0, latest.version);
   let pendingVersion = latest.version;
   while (pendingVersion - committedVersion > 1) {
     const version = Math.floor((committedVersion + pendingVersion) / 2);
@@ -53,21 +66,34 @@ async function findProfileInForce(memberId, latest, modelVersion) {
   return fetchProfile(memberId, committedVersion);
 }
 
-// Returns the totals by skill before a recent step, or null if no rule of profile has one.
-async function loadRunningTotals(memberId, profile, modelVersion) {
-  if (!profile.rules.some(hasRunningTotal)) return null;
-  const step = modelVersion - 1;
+// Returns, for each rule of profile, a sentence about its running total or its leak, or an empty string.
+function loadMeasurements(memberId, profile, modelVersion) {
+  const loadMeasurement = async (rule) => {
+    if (rule.is_projected) {
+      const path = `/members/${memberId}/held-out-gains`;
+      const { gains } = await loadCachedValue(`${path} ${profile.version}`, () => fetchJson(path), GAINS_LIFETIME_MS);
+      return Object.hasOwn(gains, rule.skill) ? describeHeldOutGain(gains[rule.skill]) : "";
+    }
+    if (!hasRunningTotal(rule) || modelVersion === 0) return "";
+    return describeRunningTotal(rule, await loadRunningTotals(memberId, profile, modelVersion - 1));
+  };
+  return Promise.all(profile.rules.map(loadMeasurement));
+}
+
+// Returns the totals by skill before step, or before a slightly earlier one.
+function loadRunningTotals(memberId, profile, step) {
   return loadCachedValue(`totals of ${memberId} under version ${profile.version}`, async () => {
     const inputs = await fetchJson(`/members/${memberId}/steps/${step}/inputs`);
     return { step, totalsBySkill: new Map(Object.entries(inputs.skill_totals)) };
   });
 }
 
-function createSection(profile, state, runningTotals = null) {
-  const rules = profile.rules.map((rule, index) => {
-    const total = runningTotals && hasRunningTotal(rule) ? describeRunningTotal(rule, runningTotals) : "";
-    return [describeRule(rule), createNote(formatRule(rule, index)), createElement("p", {}, total)];
-  });
+function createSection(profile, state, measurements = []) {
+  const rules = profile.rules.map((rule, index) => [
+    describeRule(rule),
+    createNote(formatRule(rule, index)),
+    createElement("p", {}, measurements[index] ?? ""),
+  ]);
   return createElement(
     "section",
     { "data-key": profile.version },

@@ -14,10 +14,15 @@ const MIN_RELOAD_INTERVAL_MS = 10000;
 const formatFraction = (value) => `${(100 * value).toFixed(1)}%`;
 const formatPercentTick = (value) => `${Number((100 * value).toPrecision(6))}%`;
 const formatNumberTick = (value) => value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
-const createFractionMetric = (label, meaning) => ({ label, meaning, formatValue: formatFraction, formatTick: formatPercentTick });
+const createFractionMetric = (label, meaning) => ({
+  label,
+  meaning,
+  formatValue: formatFraction,
+  formatTick: formatPercentTick,
+});
 
 // By metric_name.
-export const METRICS = {
+const METRICS = {
   accuracy: createFractionMetric("accuracy", "The share of correct answers. Higher is better."),
   match_accuracy: createFractionMetric(
     "match accuracy",
@@ -39,7 +44,10 @@ export const METRICS = {
   },
 };
 
-const formatMetric = ({ metric, metric_name: name }) => (metric === null ? "–" : METRICS[name].formatValue(metric));
+// A kind that was added to the service can have another metric.
+const getMetric = (name) =>
+  Object.hasOwn(METRICS, name) ? METRICS[name] : { ...METRICS.perplexity, label: name, meaning: "" };
+const formatMetric = ({ metric, metric_name: name }) => (metric === null ? "–" : getMetric(name).formatValue(metric));
 const formatLoss = ({ loss }) => loss.toFixed(3);
 
 async function loadPoints() {
@@ -59,7 +67,7 @@ export async function loadTasks(inputs) {
     const badges = health.status.stopped_tasks.includes(name) ? [" ", createBadge("warning", "not learning")] : [];
     const quality = getTaskQuality(latest, name);
     if (quality === undefined) return [[link, ...badges], "not measured", "–"];
-    const unit = createElement("span", { class: "muted" }, METRICS[quality.metric_name].label);
+    const unit = createElement("span", { class: "muted" }, getMetric(quality.metric_name).label);
     return [[link, ...badges], [unit, ` ${formatMetric(quality)}`], formatLoss(quality)];
   });
   const source = `Model version ${formatInteger(latest.version)}, ${formatDate(latest.timestamp, cooperative)}.`;
@@ -75,14 +83,20 @@ export async function loadTaskHistory(inputs) {
   if (allPoints.length === 0) return createNote(`The task ${name} has no held-out measurement.`);
   // A model change can give a name to a task of another kind.
   const points = allPoints.filter((point) => point.metric_name === allPoints.at(-1).metric_name);
-  const metric = METRICS[points[0].metric_name];
+  const metric = getMetric(points[0].metric_name);
   const panelWidth = getElement("task-history").clientWidth;
   const width = panelWidth >= 2 * MIN_CHART_WIDTH + CHART_GAP ? (panelWidth - CHART_GAP) / 2 : panelWidth;
   const createFigure = (field, label, meaning, formatTick) => {
-    const series = points.filter((point) => point[field] !== null).map((point) => {
-      const values = `${metric.label} ${formatMetric(point)}, loss ${formatLoss(point)}`;
-      return { ...point, value: point[field], summary: `Version ${formatInteger(point.version)}, ${point.date}: ${values}` };
-    });
+    const series = points
+      .filter((point) => point[field] !== null)
+      .map((point) => {
+        const values = `${metric.label} ${formatMetric(point)}, loss ${formatLoss(point)}`;
+        return {
+          ...point,
+          value: point[field],
+          summary: `Version ${formatInteger(point.version)}, ${point.date}: ${values}`,
+        };
+      });
     const title = `${name}: ${label}`;
     const chart = series.length ? createQualityChart(series, { label: title, width, formatTick }) : "Not measured yet.";
     return createElement("div", {}, createHeading(title), chart, createNote(meaning));

@@ -17,7 +17,8 @@ export function createQualityChart(points, { label, width, formatTick }) {
   const right = width - RIGHT_MARGIN;
   const values = points.map((point) => point.value);
   const [minimum, maximum] = [Math.min(0, ...values), Math.max(1e-6, ...values)];
-  const getX = ({ version }) => right - ((right - LEFT) * (last.version - version)) / (last.version - first.version || 1);
+  const getX = ({ version }) =>
+    right - ((right - LEFT) * (last.version - version)) / (last.version - first.version || 1);
   const getY = (value) => BOTTOM - ((BOTTOM - TOP) * (value - minimum)) / (maximum - minimum);
   const positiveTicks = listTicks(maximum - minimum, TICK_COUNT);
   const ticks = [...positiveTicks, ...positiveTicks.slice(1).map((tick) => -tick)];

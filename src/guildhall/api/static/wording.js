@@ -48,12 +48,17 @@ export const RULE_TEXTS = {
     describeVeto: (value) => `Examples of the excluded task in the update: ${value}.`,
   },
   max_skill_gain: {
-    describeRule: ({ skill, limit }) => `No update may improve ${skill} by more than ${limit}.`,
-    describeVeto: (value, rule) => `The update would have improved the skill ${rule.skill} by ${value}, above the limit.`,
+    describeRule: ({ skill, limit, is_projected: isProjected }) =>
+      isProjected
+        ? `What teaches ${skill} is removed from each update, and the rest may not improve it by more than ${limit}.`
+        : `No update may improve ${skill} by more than ${limit}.`,
+    describeVeto: (value, rule) =>
+      `The update would have improved the skill ${rule.skill} by ${value}, above the limit.`,
   },
   max_skill_loss: {
     describeRule: ({ skill, limit }) => `No update may worsen ${skill} by more than ${limit}.`,
-    describeVeto: (value, rule) => `The update would have worsened the skill ${rule.skill} by ${value}, above the limit.`,
+    describeVeto: (value, rule) =>
+      `The update would have worsened the skill ${rule.skill} by ${value}, above the limit.`,
   },
   max_total_skill_gain: {
     describeRule: ({ skill, limit }) => `All updates together may improve ${skill} by at most ${limit}.`,
@@ -65,6 +70,54 @@ export const RULE_TEXTS = {
     describeVeto: (value) => `The update had a size (L2 norm) of ${value}, which is above the limit.`,
   },
 };
+
+const LIMIT_ADVICE = "The limit is a change of the model's error on the skill's examples; 0 allows none.";
+
+// The rules that a member can draft. fields are the parameters that it chooses.
+export const RULE_CHOICES = [
+  {
+    label: "Keep training, but do not teach a skill",
+    template: { type: "max_skill_gain", is_projected: true },
+    fields: ["skill", "limit"],
+    advice: `Each update loses the part that teaches the skill, and the rest still earns. ${LIMIT_ADVICE}`,
+  },
+  {
+    label: "Do not use our examples of a task",
+    template: { type: "exclude_task" },
+    fields: ["task"],
+    advice: "Your nodes omit those examples. Your other examples may still help that task.",
+  },
+  {
+    label: "Limit our total gain on a skill",
+    template: { type: "max_total_skill_gain" },
+    fields: ["skill", "limit"],
+    advice: `An update that would take the total above the limit is vetoed. That often costs half of your pay. ${LIMIT_ADVICE}`,
+  },
+  {
+    label: "Veto each update that improves a skill",
+    template: { type: "max_skill_gain" },
+    fields: ["skill", "limit"],
+    advice: `Most updates improve most skills a little, so this can cost nearly all of your pay. ${LIMIT_ADVICE}`,
+  },
+  {
+    label: "Veto each update that worsens a skill",
+    template: { type: "max_skill_loss" },
+    fields: ["skill", "limit"],
+    advice: `The skill must be one of your own. ${LIMIT_ADVICE}`,
+  },
+  {
+    label: "Veto each large update",
+    template: { type: "max_update_norm" },
+    fields: ["limit"],
+    advice: "The limit is the update's size (L2 norm), including its noise. With 0, every update is vetoed.",
+  },
+  {
+    label: "Stop using our data",
+    template: { type: "deny_all" },
+    fields: [],
+    advice: "Your nodes are not visited, and you earn nothing. The model keeps what it has learned.",
+  },
+];
 
 export const describeRule = (rule) => RULE_TEXTS[rule.type].describeRule(rule);
 
@@ -85,6 +138,17 @@ export function describeRunningTotal({ skill, limit }, { step, totalsBySkill }) 
   const total = Number(totalsBySkill.get(skill) ?? 0) / SCORE_UNITS_PER_LOSS;
   const share = total > 0 && limit > 0 ? `, which is ${formatPercent(total, limit)} of the limit` : "";
   return `Running total before step ${formatInteger(step)}: ${Number(total.toPrecision(4))}${share}.`;
+}
+
+// gain is in score units.
+export function describeHeldOutGain(gain) {
+  const change = Number(gain) / SCORE_UNITS_PER_LOSS;
+  const size = Number(Math.abs(change).toPrecision(3));
+  const effect =
+    change > 0
+      ? `lowered the model's error by ${size} in total, so they still teach it that much`
+      : "not lowered the model's error in total";
+  return `What still leaks: on examples of the skill that the removal never uses, the updates have ${effect}.`;
 }
 
 export function describePeriod(period) {

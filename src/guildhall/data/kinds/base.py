@@ -170,7 +170,8 @@ class TaskKind(ABC):
 
     def sum_predictions(self, logits: NDArray[Any], readout: Readout, total_loss: float) -> MetricSums:
         """logits is from compute_logits. total_loss is the sum of the losses of the readout's samples."""
-        return np.array([np.sum(logits.argmax(1) == readout.targets), len(logits)], np.float64)
+        targets = readout.targets if readout.targets.ndim == 1 else readout.targets.argmax(1)
+        return np.array([np.sum(logits.argmax(1) == targets), len(logits)], np.float64)
 
     def compute_held_out_metric(self, sums: MetricSums) -> float:
         """The result is not finite if the metric is undefined for these samples."""

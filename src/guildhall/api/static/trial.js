@@ -1,0 +1,96 @@
+// A trial of the draft on the member's next updates, and what the draft would cost. A trial vetoes nothing.
+
+import { handleAction } from "./actions.js";
+import { fetchJson, requestRefresh, sendJson } from "./api.js";
+import { getDraft, hasSameRules, setDraftRules } from "./draft.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createList,
+  createMetric,
+  createNote,
+  formatCommands,
+  getElement,
+} from "./elements.js";
+import { InputError } from "./errors.js";
+import { formatAmount, formatCount, formatInteger, formatPercent } from "./format.js";
+import { describeRule } from "./wording.js";
+
+const STATE_LABELS = {
+  running: "Trial running",
+  completed: "Trial completed",
+  expired: "Trial expired",
+  stopped: "Trial stopped",
+};
+
+let shownRules = [];
+
+export async function loadTrial({ identity, cooperative, selection }) {
+  if (identity.member_id === null) return [];
+  const query = selection.revenue === null ? "" : `?revenue_cents=${selection.revenue}`;
+  let report;
+  try {
+    report = await fetchJson(`/members/${identity.member_id}/trial${query}`);
+  } catch (error) {
+    if (error.status === 404) return [];
+    throw error;
+  }
+  shownRules = report.rules;
+  const progress = ` ${formatInteger(report.evaluated_count)} of ${formatCount(report.update_count, "update")} tested.`;
+  const rules = report.rules.map((rule, index) => {
+    const count = report.vetoed_counts_by_rule[index];
+    return [describeRule(rule), createNote(`Would have vetoed ${formatCount(count, "update")}.`)];
+  });
+  const buttons = [createButton("copy-trial", "Use these rules as the draft")];
+  if (report.state === "running") buttons.unshift(createButton("stop-trial", "Stop the trial"));
+  return [
+    createElement("p", {}, createBadge("not-due", STATE_LABELS[report.state]), progress, " A trial vetoes nothing."),
+    createCost(report, cooperative),
+    createList(rules),
+    createList(report.notes.map(formatCommands)),
+    createElement("div", { class: "buttons" }, buttons),
+  ];
+}
+
+function createCost(report, cooperative) {
+  if (report.forgone_pay_fraction === null) return createNote("The cost appears once an update has been tested.");
+  const share = `${formatPercent(report.forgone_pay_fraction, 1)} of your pay`;
+  if (report.forgone_cents === null) {
+    const link = createButton("enter-revenue", "Enter an expected revenue");
+    return createElement(
+      "dl",
+      {},
+      createMetric("These rules would cost about", share, [link, " to see this in money."]),
+    );
+  }
+  const [cost, amount, revenue] = [report.forgone_cents, report.amount_cents, report.revenue_cents].map((cents) =>
+    formatAmount(cents, cooperative),
+  );
+  const detail = `That is ${share} of ${amount}, if the cooperative's revenue is ${revenue}.`;
+  return createElement("dl", {}, createMetric("These rules would cost about", `${cost} a month`, detail));
+}
+
+async function startTrial() {
+  const { memberId, baseRules, rules } = getDraft();
+  if (hasSameRules(rules, baseRules)) throw new InputError("The draft has no changes. Add a rule first.");
+  await sendJson("PUT", `/members/${memberId}/trial`, { rules }, { usesTicket: true });
+  requestRefresh();
+  return "The trial has started. It continues if you close this page.";
+}
+
+async function runTrialAction({ target }) {
+  if (target.dataset.action === "enter-revenue") getElement("revenue").focus();
+  if (target.dataset.action === "copy-trial") {
+    setDraftRules(shownRules);
+    getElement("draft").focus();
+  }
+  if (target.dataset.action !== "stop-trial") return;
+  await sendJson("DELETE", `/members/${getDraft().memberId}/trial`, undefined, { usesTicket: true });
+  getElement("trial-start").focus();
+  requestRefresh();
+  return "The trial is stopped.";
+}
+
+handleAction("trial-start", "click", "trial-status", startTrial);
+handleAction("trial", "click", "trial-status", runTrialAction);
