@@ -70,6 +70,18 @@ def test_brief_stalls_start_an_epoch_only_if_they_lower_the_rate(role, step_seco
         assert cluster.get_leader().epoch == leader.epoch + expected_epoch_count
 
 
+def test_quota_with_the_period_of_the_probes_makes_no_process_an_outlier(cluster):
+    epoch, names = (
+        cluster.get_leader().epoch,
+        cluster.list_hosts("worker") + cluster.list_hosts("orchestrator"),
+    )
+    for name, period_seconds in zip(names, (0.1713, 0.1895, 0.1896, 0.1106), strict=True):
+        cluster.processes[name].throttle_process(30, period_seconds, running_fraction=0.2)
+
+    assert count_steps(cluster, 30)
+    assert cluster.get_leader().epoch == epoch
+
+
 def test_nothing_is_replaced_if_every_process_is_slow(cluster):
     epoch = cluster.get_leader().epoch
     for name in cluster.list_hosts("worker") + cluster.list_hosts("orchestrator"):

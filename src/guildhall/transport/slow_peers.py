@@ -23,6 +23,8 @@ from guildhall.transport.rpc import RpcClient
 
 # Not a multiple of the usual periods of CPU quotas, so that the probes meet every phase.
 PROBE_INTERVAL_SECONDS = 0.187
+# Each probe moves by this fraction within its interval, so that no other period resonates with that either.
+PROBE_SHIFT_FRACTION = math.sqrt(2) - 1
 WINDOW_SECONDS = 5.0
 MIN_PROBE_COUNT = int(0.75 * WINDOW_SECONDS / PROBE_INTERVAL_SECONDS)
 # Of a longer pause of the probing process, only the probes of the end are sent.
@@ -211,9 +213,11 @@ async def probe_peers(
     def record_reply(name: str, due_time: float, cpu_seconds: float) -> None:
         detector.record_reply(name, due_time, cpu_seconds, loop.time())
 
-    due_time = loop.time()
+    start_time, shift = loop.time(), 0.0
     while True:
-        due_time = max(due_time + PROBE_INTERVAL_SECONDS, loop.time() - MAX_LATENESS_SECONDS)
+        start_time = max(start_time + PROBE_INTERVAL_SECONDS, loop.time() - MAX_LATENESS_SECONDS)
+        shift = (shift + PROBE_SHIFT_FRACTION) % 1
+        due_time = start_time + shift * PROBE_INTERVAL_SECONDS
         await asyncio.sleep(due_time - loop.time())
         for name, connection in connections.items():
             connection.send_probe(due_time, functools.partial(record_reply, name))
