@@ -218,3 +218,24 @@ def test_sample_takes_just_under_a_twentieth_of_the_cpu_time(
         checker.check_drawn_probes()
 
     assert 0.03 < seconds["checks"] / sum(seconds.values()) < 0.05
+
+
+@pytest.mark.parametrize("is_wrong", [False, True])
+@pytest.mark.parametrize("finished_part_count", [0, 3, 7, 8])
+def test_large_check_runs_in_parts_and_precedes_the_first_update(
+    model, dataset, probe, tmp_path, monkeypatch, is_wrong, finished_part_count
+):
+    monkeypatch.setattr(probe_checks, "MULTIPLICATIONS_PER_PART", 1)
+    runner, probe = create_runner(model, dataset, tmp_path), lower_losses(probe, is_wrong)
+    rules = LENIENT_RULE, MaxUpdateNorm(1e-9)
+    request = test_shares.create_request(model, rules, probes={"skill": compute_sha256(probe.samples)})
+    for _ in range(2):
+        assert type(runner.run_request(replace(request, probes={"skill": probe}))) is VetoReply
+    for _ in range(finished_part_count):
+        runner.probe_checker.advance_drawn_probes()
+    assert runner.probe_checker.has_drawn_probes == (finished_part_count < 8)
+
+    with pytest.raises(ProfileRefusedError) if is_wrong else contextlib.nullcontext():
+        assert send_probe(runner, model, probe).sealed_seed
+    assert not runner.probe_checker.has_drawn_probes
+    assert (tmp_path / "mismatch").exists() == is_wrong

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from guildhall.agent.connector import Connector
 from guildhall.agent.known_workers import get_known_workers
+from guildhall.agent.probe_checks import ProbeChecker
 from guildhall.agent.visits import VisitRunner
 from guildhall.config import AgentConfig, Endpoint
 from guildhall.data.sources import DatasetChangedError
@@ -187,7 +188,12 @@ class AgentService:
             self._send_with_consent(connection, reply)
         checker = self._runner.probe_checker if isinstance(reply, ShareReply | VetoReply) else None
         if checker and checker.has_drawn_probes:
-            self._tasks.create_task(self._computations.run_computation(None, checker.check_drawn_probes))
+            self._tasks.create_task(self._check_drawn_probes(checker))
+
+    async def _check_drawn_probes(self, checker: ProbeChecker) -> None:
+        """A request that arrives meanwhile runs before the next part."""
+        while checker.has_drawn_probes:
+            await self._computations.run_computation(None, checker.advance_drawn_probes)
 
     def _send_with_consent(self, connection: Connection, message: Message) -> None:
         try:

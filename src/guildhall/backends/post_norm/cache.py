@@ -38,10 +38,11 @@ class FrozenStateCache:
         ]
         with self._lock:
             states = {key: self._states[key] for key in keys if key in self._states}
-            if missing_rows := {key: row for row, key in enumerate(keys) if key not in states}:
-                samples = batch[np.array(list(missing_rows.values()))]
-                parts = np.split(encoder.run_frozen_layers(samples), samples.lengths.cumsum()[:-1])
-                states.update(zip(missing_rows, parts, strict=True))
+        if missing_rows := {key: row for row, key in enumerate(keys) if key not in states}:
+            samples = batch[np.array(list(missing_rows.values()))]
+            parts = np.split(encoder.run_frozen_layers(samples), samples.lengths.cumsum()[:-1])
+            states.update(zip(missing_rows, parts, strict=True))
+        with self._lock:
             for key, sample_states in states.items():
                 self._record_use(key, sample_states)
         return np.concatenate([states[key] for key in keys])
