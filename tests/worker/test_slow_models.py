@@ -166,3 +166,15 @@ def test_stopped_node_of_unknown_distance_fails_after_the_longest_round_trip(pin
 
     assert [decision.verdict.reason for decision in decisions] == [Reason.NONE] * 3 + [Reason.LATE]
     assert worker.now < 4.1
+
+
+@pytest.mark.parametrize(("ping_seconds", "expected_seconds"), [(0.1, 3), (3.5, 4)])
+def test_long_silence_ends_a_step_at_once_only_if_the_other_nodes_answer_pings(
+    ping_seconds, expected_seconds
+):
+    worker = create_single_node_worker([3] * 4)
+    worker.ping_seconds, worker.silent_links = ping_seconds, {LAST_LINK}
+    fields = {"grace_fraction": 0.4, "visit_seconds": (8,) * 4}
+
+    assert worker.run_step(**LOCAL_VISITS | fields)[-1].verdict.reason == Reason.LATE
+    assert worker.now == pytest.approx(expected_seconds, abs=0.05)

@@ -32,6 +32,8 @@ GRACE_VISIT_COUNT = 150
 EXEMPT_VISIT_COUNT = 48
 # A worker pings its last visits, which are the inverse of this of all.
 TAIL_DIVISOR = 8
+# Among those, a node fails after this many silence timeouts if the others answer pings while they compute.
+TAIL_SILENCE_COUNT = 2
 # In expected visits. A split visit has two requests, so each takes about half of one.
 LOCAL_HEDGE_FACTOR = 1.25
 SPLIT_HEDGE_FACTOR = 1.0
@@ -122,6 +124,8 @@ class StepProgress:
 
     start_time: float = math.inf
     finish_time: float = -math.inf
+    # Of the latest visit whose node answered no ping promptly. A silent node may then be queued too.
+    silent_finish_time: float = -math.inf
     # Both are set once only the last visits are running, if the step can close early.
     tail_time: float = math.inf
     grace_seconds: float = math.inf

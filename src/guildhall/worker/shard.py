@@ -264,6 +264,8 @@ class Shard:
         if attempt:
             self._cursors[member.member_id][attempt.node.index] = attempt.sample_start + attempt.sample_count
             self._fallback_limiter.record_visit(member, attempt.candidates, attempt.sample_count)
+            if not visit.was_responsive:
+                self._progress.silent_finish_time = now
             reports = self._record_completion(decision.visit_seconds, now)
         reports += self._report_progress(now)
         if attempt and visit.skip_reason is None:
