@@ -182,6 +182,34 @@ def test_slow_transfers_give_no_period_while_the_nodes_in_use_answer_pings_at_on
     assert any(plan.period_exponents) == has_periods
 
 
+@pytest.mark.parametrize("node_offset", [0, 100])
+@pytest.mark.parametrize(
+    ("step_seconds", "nearby_seconds", "congested_seconds", "visit_count", "has_periods"),
+    [
+        (0.6, 0.002, 0.3, 40, False),
+        (0.6, 0.002, 0.3, 100, True),
+        (0.15, 0.04, 0.07, 40, False),
+        (0.1, 0.002, 0.9, ROUND_TRIP_COUNT, True),
+    ],
+)
+def test_nearby_member_gets_a_period_only_after_the_steps_have_long_waited_for_it(
+    node_offset, step_seconds, nearby_seconds, congested_seconds, visit_count, has_periods
+):
+    """A fault congests a host and changes the node in use, and no ping is prompt."""
+    membership = create_membership(["members"] * 100)
+    indexes, ones, estimate = np.arange(100), np.ones(100, np.int64), membership.pool.durations
+    estimate.add_members(100)
+    for count, seconds, offset in (16, nearby_seconds, 0), (visit_count, congested_seconds, node_offset):
+        round_trips = np.where(indexes < 4, seconds, nearby_seconds)
+        visits = Visits(indexes, 0 * ones, ones, 32 * ones, round_trips + 0.01, round_trips)
+        for _ in range(count):
+            estimate.record_step(
+                visits._replace(node_indexes=indexes + offset), seconds + 0.75 * step_seconds
+            )
+    (plan,) = build_plans(membership, [1024])
+    assert any(plan.period_exponents) == has_periods
+
+
 @pytest.mark.parametrize(
     ("distant_row_count", "nearby_row_count", "expected_period"),
     [(10**5, 10**5, 4), (4400, 10**5, 2), (2100, 10**5, 1), (10**5, 1130, 1)],

@@ -32,6 +32,9 @@ MIN_LINK_SECONDS = 0.01
 # its transfers take long, they wait for a stalled or congested host, which no period remedies.
 NEAR_PING_SECONDS = 0.004
 NEAR_VISIT_COUNT = 16
+# So is a node that has completed a visit within MIN_DISTANT_SECONDS, until its round trips since then add up
+# to this many steps. Congestion after a fault ends before that, and a much longer route soon reaches it.
+NEAR_WAIT_STEP_COUNT = 32
 # A member's nodes are slow if its latest visit overran, and MIN_VISIT_COUNT of this many did.
 HISTORY_LENGTH = 32
 # The same for spikes of the round trip. A route that becomes longer causes MIN_VISIT_COUNT - 1 of them.
@@ -88,7 +91,12 @@ class NodeRoundTrips:
         # A farther node is thus known before its visits can count as its member's spikes.
         self._history = np.zeros((0, MIN_SPIKE_COUNT))
         # For how many further visits the node counts as near.
-        self.near_counts = np.zeros(0, np.int64)
+        self._near_counts = np.zeros(0, np.int64)
+        # What remains of NEAR_WAIT_STEP_COUNT. NaN before the node's first visit.
+        self._wait_budgets = np.zeros(0)
+
+    def find_near_nodes(self, indexes: Integers) -> NDArray[np.bool_]:
+        return (self._near_counts[indexes] > 0) | (self._wait_budgets[indexes] > 0)
 
     def record_round_trips(
         self, indexes: Integers, seconds: Floats, has_near_ping: NDArray[np.bool_]
@@ -96,9 +104,19 @@ class NodeRoundTrips:
         """Return the least round trip of each of these nodes, or 0 while its history is incomplete."""
         if (missing_count := int(indexes.max()) + 1 - len(self._history)) > 0:
             self._history = np.pad(self._history, ((0, missing_count), (0, 0)))
-            self.near_counts = np.pad(self.near_counts, (0, missing_count))
-        self.near_counts[indexes] = np.where(has_near_ping, NEAR_VISIT_COUNT, self.near_counts[indexes] - 1)
+            self._near_counts = np.pad(self._near_counts, (0, missing_count))
+            self._wait_budgets = np.pad(self._wait_budgets, (0, missing_count), constant_values=np.nan)
+        self._near_counts[indexes] = np.where(has_near_ping, NEAR_VISIT_COUNT, self._near_counts[indexes] - 1)
         return np.asarray(_append_column(self._history, indexes, seconds).min(axis=1))
+
+    def record_waits(
+        self, indexes: Integers, step_counts: Floats, is_near: NDArray[np.bool_], sibling_budgets: Floats
+    ) -> Floats:
+        """Return the nodes' budgets. A node's first visit, which often follows a fault, takes sibling_budgets."""
+        budgets = self._wait_budgets[indexes]
+        budgets = np.where(np.isnan(budgets), sibling_budgets, budgets) - step_counts
+        self._wait_budgets[indexes] = budgets = np.where(is_near, NEAR_WAIT_STEP_COUNT, budgets)
+        return np.asarray(budgets)
 
 
 class DurationEstimate:
@@ -115,6 +133,8 @@ class DurationEstimate:
         self.overrun_seconds = np.zeros(0)
         # Whether the nodes of all its recent visits are near.
         self._is_near = np.zeros(0, bool)
+        # That of the node of its latest visit; see NodeRoundTrips.
+        self._wait_budgets = np.zeros(0)
         self._visit_times = np.zeros(0)
         # Without the round trip, and for a visit of period 1.
         self._work_seconds = np.zeros(0)
@@ -208,6 +228,7 @@ class DurationEstimate:
                 node_indexes[is_measured],
                 seconds[is_measured],
                 has_near_ping[is_measured],
+                has_upload[is_measured],
             )
         round_trips = self.round_trip_seconds[indexes]
         # If a spike of the round trip counted as work, the next steps would wait for the next one.
@@ -262,13 +283,24 @@ class DurationEstimate:
             self._typical_work_seconds = max(growth * self._typical_work_seconds, seconds)
 
     def _record_round_trips(
-        self, indexes: Integers, node_indexes: Integers, seconds: Floats, has_near_ping: NDArray[np.bool_]
+        self,
+        indexes: Integers,
+        node_indexes: Integers,
+        seconds: Floats,
+        has_near_ping: NDArray[np.bool_],
+        has_upload: NDArray[np.bool_],
     ) -> None:
         """A member whose recent visits used several nodes is as distant as the farthest of them."""
         history = _append_column(self._round_trip_history, indexes, seconds)
         nodes = _append_column(self._node_history, indexes, node_indexes.astype(np.float64))
         distances = self._node_round_trips.record_round_trips(node_indexes, seconds, has_near_ping)
-        is_far = (self._node_round_trips.near_counts[nodes.astype(np.int64)] <= 0) & (history > 0)
+        self._wait_budgets[indexes] = self._node_round_trips.record_waits(
+            node_indexes,
+            seconds / max(self.step_seconds, MIN_DISTANT_SECONDS),
+            seconds < np.where(has_upload, MIN_DISTANT_SECONDS, MIN_LINK_SECONDS),
+            self._wait_budgets[indexes],
+        )
+        is_far = ~self._node_round_trips.find_near_nodes(nodes.astype(np.int64)) & (history > 0)
         self._is_near[indexes] = ~is_far.any(axis=1)
         rows = _append_column(self._distance_history, indexes, distances)
         is_same_node = nodes == nodes[:, -1:]
