@@ -66,8 +66,13 @@ def test_failure_costs_two_seconds_and_one_step_but_no_visit_and_no_model(machin
         for _ in range(5):
             wait_for_step()
         step_seconds, first_step = times[-1] - times[-2], len(records)
-        scheduler.advance_time(phase * step_seconds)
         cluster.network.on_packet = packets.append
+
+        def is_release_requested():
+            return machine == "custodian" and any(b"ReleaseSum" in packet.data for packet in packets)
+
+        # A custodian that fails after it has released the sum costs no step.
+        scheduler.run_until(is_release_requested, phase * step_seconds, interval_seconds=0.0002)
         inject_fault(cluster, list_processes(cluster, machine))
         for _ in range(3):
             wait_for_step()
