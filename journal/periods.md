@@ -138,7 +138,7 @@ Four limits can keep a period shorter than that, and the others then wait longer
 - **No period makes a protected node's visit larger than half of its rows,** or raises the noise floor.
 - **Each step keeps its size.** If two fifths of the members or more are equally far away, every step waits for them.
 - **A period adds at most a third of a step's examples to a visit,** because a very large visit scores less per example.
-- **A period is at most 2 in a model's first 32 steps,** which hold most of the early credit, and later at most the model's steps so far.
+- **A period is at most 4 in a model's first 32 steps,** which hold most of the early credit, and later at most the model's steps so far.
   Under the `monthly` rule, both of these bounds are a sixteenth.
 
 The operator can limit periods further with `guildhall training policy max_period=8`.

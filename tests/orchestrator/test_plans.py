@@ -151,7 +151,7 @@ def test_periods_and_expensive_profiles_do_not_depend_on_disclosures_or_rules(di
     assert [plan.reasons[12:36].count(0) for plan in plans] == [6] * 4
 
 
-@pytest.mark.parametrize(("rule", "expected_periods"), [("smoothed", [2, 32, 32]), ("monthly", [1, 2, 4])])
+@pytest.mark.parametrize(("rule", "expected_periods"), [("smoothed", [4, 32, 32]), ("monthly", [1, 2, 4])])
 def test_periods_are_shorter_in_the_first_steps_and_where_raw_scores_are_paid(rule, expected_periods):
     scheduled = events.PayRulesScheduled(PayRules(settlement_rule=rule), "2030-01")
     membership = create_membership(["members"] * 100, scheduled, events.PayRulesAdopted("2030-01"))

@@ -36,9 +36,9 @@ def test_batch_that_no_nearby_member_can_fill_may_be_too_small_but_not_too_large
 
 @pytest.mark.parametrize(
     ("model_step_count", "exponent", "is_legal"),
-    [(28, 1, True), (28, 2, False), (32, 5, True), (63, 6, False), (64, 6, True)],
+    [(28, 2, True), (28, 3, False), (32, 5, True), (63, 6, False), (64, 6, True)],
 )
-def test_period_is_at_most_two_at_first_and_then_the_models_steps(model_step_count, exponent, is_legal):
+def test_period_is_at_most_four_at_first_and_then_the_models_steps(model_step_count, exponent, is_legal):
     node_ids, step = {f"member-{index}": [f"node-{index}"] for index in range(72)}, 64
     genesis = decode_record(create_genesis(node_ids, target_batch_size=144).record)
     schedule = ReferenceSchedule()

@@ -21,7 +21,7 @@ from guildhall.scheduling.periods import choose_periods
 UNKNOWN_STEP_SECONDS = 1.0
 # A period is at most the model's steps so far, and MAX_EARLY_PERIOD in the first EARLY_STEP_COUNT. One of
 # those can hold half of all credit, and its clipping underpays a large visit. See journal/period-pay.md.
-MAX_EARLY_PERIOD = 2
+MAX_EARLY_PERIOD = 4
 EARLY_STEP_COUNT = 32
 # The monthly rule pays raw scores, so a period adds at most the inverse of this to the batch, and spans at
 # most the inverse of this of the model's steps.

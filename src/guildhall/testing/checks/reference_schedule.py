@@ -175,7 +175,7 @@ class ReferenceSchedule:
                 share = self._policy.max_period_share
                 is_small = (period - 1) * self.quotas[index] <= share * self.quotas.sum()
                 model_step_count = record.step - self._model_step
-                early_limit: float = 2 if model_step_count < 32 else model_step_count
+                early_limit: float = 4 if model_step_count < 32 else model_step_count
                 if record.format_version < 5:
                     early_limit = max(1, share * record.step)
                 is_short = period <= min(self._policy.max_period, early_limit)
