@@ -175,7 +175,8 @@ class ProbeChecker:
             return
         probe, start_time = self._drawn_probes[0], self._get_cpu_seconds()
         if len(parts := probe.list_remaining_parts()) <= 1:
-            return self._check_oldest_probe()
+            self._check_oldest_probe()
+            return
         probe.part_results.append(probe.evaluate_part(parts[0]))
         seconds = self._get_cpu_seconds() - start_time
         self._part_seconds += seconds

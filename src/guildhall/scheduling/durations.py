@@ -112,7 +112,7 @@ class NodeRoundTrips:
     def record_waits(
         self, indexes: Integers, step_counts: Floats, is_near: NDArray[np.bool_], sibling_budgets: Floats
     ) -> Floats:
-        """Return the nodes' budgets. A node's first visit, which often follows a fault, takes sibling_budgets."""
+        """Return the budgets. A node's first visit, which often follows a fault, takes sibling_budgets."""
         budgets = self._wait_budgets[indexes]
         budgets = np.where(np.isnan(budgets), sibling_budgets, budgets) - step_counts
         self._wait_budgets[indexes] = budgets = np.where(is_near, NEAR_WAIT_STEP_COUNT, budgets)
