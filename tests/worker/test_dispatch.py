@@ -63,6 +63,16 @@ def test_members_keep_their_order_when_their_probes_arrive():
     assert take_actions(dispatcher, 0.0) == [(StartVisit, CABLE), (StartVisit, FIBER), (Wait, None)]
 
 
+def test_later_probe_does_not_move_a_faster_member_ahead():
+    blocked = list(MEMBERS)
+    dispatcher = create_dispatcher([0.0] * 3, blocked)
+    take_actions(dispatcher, 0.0)
+    for member in CABLE, FIBER, OTHER_CABLE:
+        blocked.remove(member)
+        dispatcher.handle_probe()
+    assert take_actions(dispatcher, 0.0) == [(StartVisit, member) for member in MEMBERS]
+
+
 def test_large_cooperative_changes_nodes_less_often():
     counts = [count_visits_per_order(member_count) for member_count in (1, 127, 128, 400, 511, 6000)]
     assert counts == [16, 16, 32, 64, 64, 256]

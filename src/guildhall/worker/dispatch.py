@@ -45,17 +45,17 @@ class Dispatcher:
         self._round_trip_seconds = round_trip_seconds
         self._has_probes = has_probes
         self._queue = deque(members)
+        self._ranks = {member.index: rank for rank, member in enumerate(members)}
         # The members that have left _queue without their probes.
         self._prepared_members: list[Member] = []
 
     def handle_probe(self) -> None:
         """Call this whenever a result of has_probes may have changed."""
         members, self._prepared_members = self._prepared_members, []
-        for member in reversed(members):
-            if self._has_probes(member):
-                self._queue.appendleft(member)
-            else:
-                self._prepared_members.insert(0, member)
+        for member in members:
+            (self._queue if self._has_probes(member) else self._prepared_members).append(member)
+        # A slower member may still be queued from an earlier probe.
+        self._queue = deque(sorted(self._queue, key=lambda member: self._ranks[member.index]))
 
     def choose_action(self, elapsed_seconds: float) -> StartVisit | PrepareVisit | Wait | None:
         """Return None once every visit has started."""
