@@ -52,7 +52,8 @@ class StepCounts(NamedTuple):
 
 
 class ShardSum(NamedTuple):
-    total: Shared[Vector]
+    # None if it is zero, as on a worker whose members are all protected.
+    total: Shared[Vector] | None
     counts: StepCounts
 
 
@@ -160,8 +161,9 @@ class HostCoordinator:
 
         async def add_shard_sum(name: str) -> StepCounts:
             shard_sum: ShardSum = (await self._host.receive_value(step, SHARD_SUM, name)).value
-            np.add(total, shard_sum.total.value, out=total)
-            shard_sum.total.verify()
+            if shard_sum.total:
+                np.add(total, shard_sum.total.value, out=total)
+                shard_sum.total.verify()
             return shard_sum.counts
 
         counts = await asyncio.gather(*map(add_shard_sum, self._host.worker_names))

@@ -6,6 +6,7 @@ its total. Only a refused share, a node's own min_member_count or a failure of t
 round. The custodian is asked only in the first.
 """
 
+import asyncio
 from collections.abc import Sequence
 from typing import cast
 
@@ -111,11 +112,15 @@ class NoiseExchange:
         if not host.is_coordinator:
             return
         total = np.zeros_like(self._shares.total)
-        for name in host.worker_names:
+
+        async def add_worker_total(name: str) -> None:
             shared = await host.receive_value(topic.step, topic.name, name)
             if shared.value is not None:
-                total += shared.value
+                np.add(total, shared.value, out=total)
                 shared.verify()
+
+        # In the order of arrival, only one addition follows the slowest worker.
+        await asyncio.gather(*map(add_worker_total, host.worker_names))
         self._peers.send_message(self._worker_names[:1], ShareSum(self._get_topic("share sum"), total.data))
 
     async def _add_share_sums(self) -> ShareTotal:

@@ -250,8 +250,9 @@ class EpochTrainer:
         if coordinator:
             # Probes that no update has awaited would otherwise accumulate over steps.
             await probe_sharing
-        counts = updates.count_applied_samples()
-        self._host.send_to_coordinator(plan.step, SHARD_SUM, ShardSum(updates.total, counts))
+        # The first coordinator's total also has the protected sum and the supplementary noise.
+        total = updates.total if updates.applied or coordinator else None
+        self._host.send_to_coordinator(plan.step, SHARD_SUM, ShardSum(total, updates.count_applied_samples()))
 
         # The host's cores would be idle from here until the next model arrives.
         self._plans.popleft()
