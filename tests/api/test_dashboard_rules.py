@@ -180,7 +180,7 @@ def test_trial_names_a_node_that_does_not_permit_it(cluster, page):
 def test_projected_rule_is_signed_and_shows_its_leak(cluster, clients, page):
     member_id, client = "member-000", clients["member-000"]
     sign_in(cluster, page, member_id)
-    add_rule(page, "Keep training, but do not teach a skill", "skill", "sentiment")
+    add_rule(page, "Keep training, but avoid teaching a skill", "skill", "sentiment")
     press_button(page, "Review and apply")
     press_button(page, re.compile("^Apply$"))
     choose_file(page.get_by_label("Signing key file"), find_key_file(cluster, member_id))
@@ -205,6 +205,8 @@ def test_rule_that_is_saved_during_a_pause_is_in_force_and_needs_no_key(cluster,
         expect(page.locator("#apply-status")).to_contain_text("Saved as version 1.")
         expect(page.get_by_role("button", name="Review and apply")).to_be_focused()
         expect(page.locator("#profile section")).to_contain_text([re.compile("In force.*task sentiment")])
+    press_button(page, "Remove: Examples of the task")
+    assert page.locator("#apply-status").inner_text() == ""
     assert clients["member-001"].get_profile("member-001").rules == (ExcludeTask("sentiment"),)
     assert wait_for_entry(
         cluster, "member-001", lambda entry: entry.profile_version and entry.status == "applied"

@@ -35,6 +35,8 @@ export function setDraftRules(rules) {
   const changed = { ...getDraft(), rules };
   draft = hasSameRules(rules, changed.baseRules) ? null : changed;
   showDraft();
+  // The result of an earlier edit says nothing about this draft.
+  showStatus("apply-status", "");
 }
 
 // A response that was delayed may have an earlier version than an edit's receipt.

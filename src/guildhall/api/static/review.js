@@ -72,6 +72,7 @@ async function applyDraft() {
   setProfile(memberId, { ...receipt, rules });
   showDraft();
   getElement("review").close();
+  showStatus("rule-status", "");
   showStatus(
     "apply-status",
     `Saved as version ${receipt.version}. No step that begins from now on uses the earlier rules.`,

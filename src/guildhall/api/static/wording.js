@@ -50,7 +50,7 @@ export const RULE_TEXTS = {
   max_skill_gain: {
     describeRule: ({ skill, limit, is_projected: isProjected }) =>
       isProjected
-        ? `What teaches ${skill} is removed from each update, and the rest may not improve it by more than ${limit}.`
+        ? `Each update loses the part that teaches the examples of ${skill}, and the rest may gain at most ${limit} on them.`
         : `No update may improve ${skill} by more than ${limit}.`,
     describeVeto: (value, rule) =>
       `The update would have improved the skill ${rule.skill} by ${value}, above the limit.`,
@@ -76,10 +76,10 @@ const LIMIT_ADVICE = "The limit is a change of the model's error on the skill's 
 // The rules that a member can draft. fields are the parameters that it chooses.
 export const RULE_CHOICES = [
   {
-    label: "Keep training, but do not teach a skill",
+    label: "Keep training, but avoid teaching a skill",
     template: { type: "max_skill_gain", is_projected: true },
     fields: ["skill", "limit"],
-    advice: `Each update loses the part that teaches the skill, and the rest still earns. ${LIMIT_ADVICE}`,
+    advice: `The rest of each update still earns. Some of the skill can still leak, which your profile then shows. ${LIMIT_ADVICE}`,
   },
   {
     label: "Do not use our examples of a task",
@@ -147,7 +147,7 @@ export function describeHeldOutGain(gain) {
   const effect =
     change > 0
       ? `lowered the model's error by ${size} in total, so they still teach it that much`
-      : "not lowered the model's error in total";
+      : `raised the model's error by ${size} in total, so this shows no leak`;
   return `What still leaks: on examples of the skill that the removal never uses, the updates have ${effect}.`;
 }
 
