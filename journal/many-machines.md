@@ -8,6 +8,7 @@ One machine with 32 cores holds about 2,000 agents, and its workers share memory
 2. What does the 8-bit visit give the reference workload on 256 cores? Release 0.3.0 reached 10 to 12 steps/s, and the target is 18.
 3. Does the gap between complete steps stay within 3 s when a machine loses power or is cut off?
 4. Is the reference workload slower there than in release 0.4.0? The first runs gave half of 0.3.0's rate, on other machines.
+5. Is the run with faults valid now that a nearby member gets a period only after long waits? The simulator reproduced one cause, but it has no stolen processor time and no 8,000 agents.
 
 ## Method
 
