@@ -12,8 +12,15 @@ from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxUpdateNo
 from guildhall.client.key_files import create_recovery_key, write_key
 from guildhall.member.skills import verify_probe
 from tests.api.test_dashboard import edit_profile, patch_response, pause_training
-from tests.support.chromium import launch_chromium, list_low_contrast_texts, open_dashboard, requires_chromium
+from tests.support.chromium import (
+    TIMEOUT_MS,
+    launch_chromium,
+    list_low_contrast_texts,
+    open_dashboard,
+    requires_chromium,
+)
 from tests.support.training import create_training_spec, wait_for_entry
+from tests.support.waiting import wait_until
 
 COOPERATIVE_NAME = 'Clinics "Nord" \\ Süd'
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -150,6 +157,12 @@ def test_probe_is_registered_without_its_other_columns(cluster, clients, page, s
 
 def test_trial_shows_a_drafts_cost_in_money_and_is_no_rule(cluster, clients, page):
     member_id, client, trial = "member-000", clients["member-000"], page.locator("#trial")
+
+    def find_shown_report():
+        report = client.get_trial(member_id, REVENUE_CENTS)
+        expected_text = f"{report.forgone_cents / 100:,.2f} USD a month"
+        return report if trial.locator(".metric-value").inner_text() == expected_text else None
+
     sign_in(cluster, page, member_id)
     add_rule(page, "Do not use our examples of a task", "task", "sentiment")
     press_button(page, "Start a trial")
@@ -158,10 +171,8 @@ def test_trial_shows_a_drafts_cost_in_money_and_is_no_rule(cluster, clients, pag
     page.keyboard.type(f"{REVENUE_CENTS // 100}\n")
     expect(trial).to_contain_text("if the cooperative's revenue is 30,000.00 USD")
     with pause_training(cluster, clients):
-        press_button(page, "Stop the trial")
-        expect(trial).to_contain_text("Trial stopped")
-        report = client.get_trial(member_id, REVENUE_CENTS)
-        expect(trial.locator(".metric-value")).to_have_text(f"{report.forgone_cents / 100:,.2f} USD a month")
+        # The results of the last steps can arrive during the pause.
+        report = wait_until(find_shown_report, TIMEOUT_MS / 1000)
     assert report.rules == (ExcludeTask("sentiment"),)
     assert client.get_profile(member_id).rules == ()
     assert "sentiment" not in page.locator("#profile").inner_text()
@@ -175,6 +186,8 @@ def test_trial_names_a_node_that_does_not_permit_it(cluster, page):
     add_rule(page, "Veto each update that improves a skill", "skill", "sentiment")
     press_button(page, "Start a trial")
     expect(page.locator("#trial")).to_contain_text("allow_trials")
+    press_button(page, "Stop the trial")
+    expect(page.locator("#trial")).to_contain_text("Trial stopped")
 
 
 def test_projected_rule_is_signed_and_shows_its_leak(cluster, clients, page):

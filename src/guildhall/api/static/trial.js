@@ -1,7 +1,7 @@
 // A trial of the draft on the member's next updates, and what the draft would cost. A trial vetoes nothing.
 
 import { handleAction } from "./actions.js";
-import { fetchJson, requestRefresh, sendJson } from "./api.js";
+import { clearCache, fetchJson, loadCachedValue, requestRefresh, sendJson } from "./api.js";
 import { getDraft, hasSameRules, setDraftRules } from "./draft.js";
 import {
   createBadge,
@@ -23,15 +23,18 @@ const STATE_LABELS = {
   expired: "Trial expired",
   stopped: "Trial stopped",
 };
+// The server previews a whole settlement for each report.
+const REPORT_LIFETIME_MS = 6000;
 
 let shownRules = [];
 
 export async function loadTrial({ identity, cooperative, selection }) {
   if (identity.member_id === null) return [];
   const query = selection.revenue === null ? "" : `?revenue_cents=${selection.revenue}`;
+  const path = `/members/${identity.member_id}/trial${query}`;
   let report;
   try {
-    report = await fetchJson(`/members/${identity.member_id}/trial${query}`);
+    report = await loadCachedValue(path, () => fetchJson(path), REPORT_LIFETIME_MS);
   } catch (error) {
     if (error.status === 404) return [];
     throw error;
@@ -75,6 +78,7 @@ async function startTrial() {
   const { memberId, baseRules, rules } = getDraft();
   if (hasSameRules(rules, baseRules)) throw new InputError("The draft has no changes. Add a rule first.");
   await sendJson("PUT", `/members/${memberId}/trial`, { rules }, { usesTicket: true });
+  clearCache();
   requestRefresh();
   return "The trial has started. It continues if you close this page.";
 }
@@ -88,6 +92,7 @@ async function runTrialAction({ target }) {
   if (target.dataset.action !== "stop-trial") return;
   await sendJson("DELETE", `/members/${getDraft().memberId}/trial`, undefined, { usesTicket: true });
   getElement("trial-start").focus();
+  clearCache();
   requestRefresh();
   return "The trial is stopped.";
 }
