@@ -34,6 +34,11 @@ A sequence in the future is signed only if the member's own key signed the previ
 
 The operator serves the script, so this protects the key from logs, proxies and a stolen ledger, but not from an operator that changes the page. A page that members host themselves would close that gap, and was not built.
 
+## Timing
+
+With the 11 protected members of `examples/three_professions` on 4 shared cores, in one run, the editor appeared 1.4 s after the sign-in. Uploading and registering 256 examples took 0.2 s,
+and signing and saving an edit 0.3 s. The first cost of a trial appeared after 12 s, at 1.8 steps per second.
+
 ## In force during a pause
 
 An edit's `effective_step` is an upper bound, which paused training never reaches, so the page showed "Pending" for as long as the pause lasted. It now uses the rule of `guildhall profile wait`:
