@@ -69,7 +69,7 @@ Each fault lasted 8 s, and there was one run per commit. The figures are the gap
 | A compute host | 3.2 | 24.9 | 4.0 | 3.6 |
 
 In the first run, a false failure caused the next: a new epoch's messages stalled the leader and the coordinators for over a second. The second run had no such cascade. Its 5.5 s began in an epoch's first step, which has four times the timeout.
-No request of 139,185 failed, and the checks found no lost step, missed veto or wrong score. **Both runs were invalid,** because healthy, nearby members had a period: up to 44 in the first, and 5 in the second. That cause was not traced.
+No request of 139,185 failed, and the checks found no lost step, missed veto or wrong score. **Both runs were invalid,** because healthy, nearby members had a period: up to 44 in the first, and 5 in the second. That cause was not traced; a [later rule](periods.md#wrong-guesses) addresses the likely one.
 
 ## The reference workload
 

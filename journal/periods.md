@@ -50,6 +50,10 @@ With a new node in every step, every failure of any node cost a hedge. Ten worke
   in 4 of 1,260 seeds. It now waits a time.
 - **That subtracting the sockets' queues removes all waiting for the service.** With 4,000 members on hosts with up to 50% steal, 44 nearby protected members got periods: a large transfer also waits for its hosts.
   A node that has answered a ping within 4 ms in its last 16 visits now causes no period. A slow link that close to the service therefore delays every step.
+- **That prompt pings identify every nearby node.** With that rule, five members still got periods after faults on those hosts. We have no trace of them, but a unit test shows the gap:
+  a congested host answers no ping within 4 ms, and the sibling that takes over after a fault was never pinged, so eight slow visits sufficed. Members at 40 ms got periods on saturated cores in the same way.
+  A node that has completed a visit within 60 ms now stays nearby until its round trips since then add up to 32 steps, and a sibling starts with that state.
+  At 0.3 s and steps of 0.6 s that takes 64 visits, and at 0.9 s and steps of 0.1 s only four. A longer fixed history would have delayed the second case too. This has not run on many machines.
 - **That two timers suffice for a slow model.** Its visits mostly wait for a core, so the timeout is several seconds, and each absent node cost that much:
   6.4 s per step instead of 1.7 with MiniLM. A long request therefore also fails when its node does not answer a ping.
 - **That a member has one distance.** A node that was delayed in step 0 made its member seem distant, and stayed in use. Nodes are now compared by their pings.

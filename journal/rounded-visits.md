@@ -74,6 +74,8 @@ Relative to the scorers, 8 bits save 11% of the agents and 21% of the workers. O
 **It is therefore close to even for a trunk of 90,000 parameters**, and nearby nodes use it only up to 131,072. The reused buffers are within the noise here. Alternating in one process with cold caches, they saved 100 to 225 µs of 1,760 to 2,340.
 
 **The goal of twice the rate is missed.** On 32 threads of Zen 3, the reference workload ran at 7.83, 7.80 and 8.10 steps/s with all changes of the release, and 0.4.0 at 6.27, 6.67 and 6.63. They needed 66, 72 and 69 steps to the loss target, and 0.4.0 needed 72, 70 and 71.
+One later run needed 89 steps against 68, with different seeds. With equal seeds 1 to 12, `experiments.train` on the reference workload needed 63 to 76 steps, with a mean of 68.8, and 0.4.0 needed 66 to 77, with 70.6.
+That trainer has the codec, the label smoothing and the initial moment, but no stragglers, so none of the three costs steps. The run of 89 steps was not reproduced.
 An earlier commit ran at 7.1 with 11 workers, and at 7.2 with 16, for a quarter more worker CPU time.
 That host computes 44 GFLOP/s per thread, so a visit's passes need about 2 ms of its 3.0, and twice the rate would leave a visit about 2 ms in all. The rest is spread thinly:
 

@@ -26,6 +26,10 @@ That first check took 52 to 63 ms in a forked agent, against 16 to 26 for a late
 which touched 12 MB. The agent now does that on synthetic samples when it starts, as a worker does, and the first check takes 22 to 29 ms. If the first update is vetoed, the check follows that reply.
 A first check in float32 was rejected on paper: finding a loss that is wrong by 1e-7 needs a float64 forward pass, which leaves a gain of an eighth.
 
+With MiniLM, a check takes 1.3 s, and ran on the visits' thread. About four of 400 nodes check in each step, so in half of the steps the last visit had waited for a check, and ended a second after the others.
+A large check therefore has parts of at least eight samples. A sampled check yields to requests between them, and a first check that a reply waits for runs its remaining parts on all cores.
+A second thread for sampled checks was rejected on paper: the process's CPU time would count a concurrent visit as part of the check, and so shrink the sample.
+
 After a mismatch the node writes a file, and checks every visit before it replies. Stopping for good would be no safer, and one bit error would then need an administrator.
 
 The gradient arrives [rounded](model-deltas.md), with a claimed bound on its product with a unit vector. The check tests that bound for every coordinate axis and for the update that passed.

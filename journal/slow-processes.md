@@ -39,6 +39,9 @@ The last row missed the target of 70%, because of [the worker's scorers](#scorer
 
 **What remains.** A process that runs for more than half of the time is not detected. Nor is one with a delay under 60 ms that was slow from the start, since the rate has then never fallen.
 
+With a fixed interval of 187 ms, a quota with a period of 190 ms stopped a process at every probe of a window, and it was avoided in 1 of 20 simulated runs in which all were equally slow.
+Random intervals sampled the usual period of 100 ms too unevenly, and so failed two other tests. Each probe now moves by an irrational fraction within its interval.
+
 ## CPU steal
 
 That rule was wrong on real virtual machines. With 96 workers on 32 hosts with 0 to 50% steal, median delays of 16 to 51 ms caused 26 epochs and 3 takeovers in two minutes, and each worker of a host left and returned in its own epoch.

@@ -59,7 +59,36 @@ Three further designs were tried:
 - **Periods after three visits from twice a step's duration,** instead of four times, changed no seed.
 - **Forgetting the earlier steps' misses after a step that could not close** changed no seed either. We had taken that count for the cause of the long runs of slow steps. The rule also kept a step from closing once it had briefly exceeded the limit, and was removed again.
 
-Step 0 still waits 10 s for absent nodes, and admits those that are delayed by one to two seconds.
+### Three steps of ten seconds
+
+A trace of `2000-members.toml` showed that steps 0, 1 and 2 took 11.9, 10.8 and 10.1 s, and steps 3 and 4 2.7 s each. A member without a measured round trip had no silence timeout, because a ping might wait for a transfer of any length.
+Each such step was long enough for one of those members to recover and stop again, which caused the next.
+
+Its last usable node now gets a ping ahead of the request, and fails if that is unanswered for two seconds plus `min_deadline_seconds` or a typical visit. If the pong and the visit both take more than two seconds, the node is suspended at once.
+Suspending it on the late pong alone skipped healthy nodes of a slow model, and a ping for every node doubled the hedge time of those with siblings.
+
+**This lowers the benchmark's figure in the model,** from 2.17, 1.67, 2.17, 2.10, 1.97 and 2.17 steps/s to 1.90, 1.83, 1.97, 1.90, 1.70 and 1.70, although training is further at any time.
+Nodes that are delayed by one to two seconds from the start count as distant. Their episodes of 20 s used to end within the slow first steps, and now reach into the timed interval, where steps 8, 12 and 16 wait for them.
+
+## Long visits
+
+Both MiniLM workloads were invalid, and a quarter of their cores were idle. We had suspected the penalty for slow nodes, which played no part.
+The straggler model reproduced both faults once its visits took 0.6 to 3 s, as on shared cores, so that a step without stragglers takes 3.05 s.
+
+- **A late pong restarted the silence.** A node that was delayed by 1 to 3 s answered every ping, so each step waited for its reply. After a pong that exceeded the silence timeout, the next ping now has a quarter of a second.
+- **A node fails as its step ends.** If the step was long, the node had recovered more than five seconds earlier, but the next step skipped it before any ping had been answered.
+  Such a visit now starts an eighth of a typical visit after the failure, if that is at least 0.1 s.
+- **After a brief failure, a node had its whole timeout,** which is four typical visits. A failure is now brief only if it ends within a second, and it extends the silence timeout by three seconds or more.
+- **Every step ended with an eighth of a visit without any reply,** in case the silent node was queued. That wait now follows only replies of nodes that answered no ping promptly, if the silence has lasted two timeouts.
+
+| Straggler model, 400 members of one node | Mean of steps 3 to 23, s | Healthy members skipped |
+| --- | --- | --- |
+| Before | 4.16, 4.64, 4.40, 4.59 | 9, all after a step of 10 s |
+| The first two changes | 3.42, 3.43, 4.32, 3.43 | 0 |
+| The first three | 3.82, 3.42, 3.44, 3.47, 3.63, 3.47 | 0 |
+| All four | 3.91, 3.32, 3.34, 3.33, 3.50, 3.51 | 0 |
+
+The rows also differ in their treatment of unmeasured members. The [runs at full size](encoder-products.md#after-the-changes-to-the-deadline) are with the other measurements of that model.
 
 ## Small cooperatives
 
@@ -90,9 +119,10 @@ Each row is one valid run of fe90264f on 32 cores. The host's wait was 2 to 15 s
 
 Stragglers also remove 6% of the visits, which is why the second rate can exceed the one without them.
 With 2,000 members, a scheduler that never waited would reach 2.29 steps/s, or 5.7 times, so the target also needs a cheaper visit. Of the remaining tenth, two steps of about 2 s at the start of the interval cost nearly all.
-Step 2 of that run took 10 s, before the timed interval. That is `max_deadline_seconds`; the straggler model does not show it, and its cause is unknown.
+Step 2 of that run took [10 s](#three-steps-of-ten-seconds), before the timed interval.
 
-With 400 members of one node, the straggler model gives 8.0 to 8.1 steps/s, and 8.1 without stragglers. With one member at 0.9 s, it gives 6.1 in the first minute, because of the [bound on early periods](period-pay.md#the-first-minute-with-one-distant-member).
+With 400 members of one node, the straggler model gives 8.0 to 8.1 steps/s, and 8.1 without stragglers. With one member at 0.9 s, it gives 6.77, 6.73 and 6.75 in the first minute, or **84%** of 8.0, and gave 6.1 when the [bound on early periods](period-pay.md#the-first-minute-with-one-distant-member) was 2.
+The loss is eleven waits of 0.8 to 1 s, of which that bound causes five.
 
 ## Hedges on links
 
@@ -121,7 +151,7 @@ A step closes without you if the other members have answered, and your nodes ans
 | It has more than 110 visits, and lacks less than 1% of them | A third as long as the other visits took at 400 members, and less with more members |
 | Any other | Four typical visits, or four times the longest recent delay of any ping. A new leader waits longer, until it has measured a few thousand visits. |
 
-If you return within about a second, your next 48 visits are not cut short in this way.
+If you return within about a second, your next 48 visits have no grace period, and wait at least three seconds longer for a ping.
 
 In any cooperative, a request also fails about a second after your usual time. With a large model, that limit is several times the length of a typical visit of your size, and it grows if every visit of a step misses it.
 The operator can raise it with [`min_deadline_seconds`](../docs/configuration.md#service-processes). With a small model, nodes that always compute for about two seconds are always late, and earn nothing.
