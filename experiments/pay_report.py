@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from experiments.population import FIRST_MONTH
 from experiments.results import print_table
 from experiments.strategies import STRATEGIES
-from guildhall.accounting.control.pay_rules import PayRules, SettlementRule, compute_relative_lengths
+from guildhall.accounting.control.pay_rules import PayRules, SettlementRule, get_verified_data
 from guildhall.accounting.entries import Entries
 from guildhall.accounting.pay.month_totals import Boundary, compute_month_totals
 from guildhall.accounting.pay.settlement import settle_totals
@@ -68,7 +68,7 @@ def settle_last_month(
         for start, end in reversed(months)
     ]
     max_rate_percent = rules.max_rate_percent if rules else None
-    terms = rule, max_rate_percent, (), rule_version, compute_relative_lengths(rules)
+    terms = rule, max_rate_percent, (), rule_version, get_verified_data(rules)
     amounts = settle_totals(history, REVENUE_CENTS, *terms).amounts
     return np.array([amounts.get(member_id, 0) for member_id in member_ids])
 

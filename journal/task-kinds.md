@@ -72,7 +72,7 @@ Two runs of 80 steps had four honest members and one with random targets, with q
 | No entity tagged | 0 | -736 |
 
 **A wrong guess: that a loss summed over tokens makes pay follow tokens.** The norm limit counts samples, and clips the longer rows more. The settlement then pays rates within a third of the median equally, and at most 120%.
-Paying for tokens needs a token count in each entry, which a protected node would report unverified, or samples packed to one length. Neither was built.
+Paying for tokens needs a token count in each entry, which a protected node would report unverified, or samples packed to one length. Neither was built, and [verified lengths and tasks](token-pay.md) replaced them.
 The same count would keep an archive from being classed as slow: on a cluster with MiniLM, one with 256 tokens per sample supplied 64% as many samples as three members with short rows in 40 steps. With the stand-in it supplied as many.
 
 With the stand-in and the members of the example with three professions, before the change of the direction, shuffled tags earned 39% in a first month of 125 steps, and 17% in one of 300. Shuffled pairs earned 15 and 6%. [The manual](../docs/data.md) has the final example's results.
@@ -162,10 +162,10 @@ These apply to every task of a model that has a kind other than classification a
 
 ### Pay by kind
 
-A member is paid **per sample, not per token**, within the [same limits](../docs/pay.md#discounts) for every kind. In [one run](#pay) of 100 steps with MiniLM, taggers and coders earned equally, and translators 60 to 71% as much.
+Without [verified lengths and tasks](token-pay.md), a member is paid **per sample, not per token**, within the [same limits](../docs/pay.md#discounts) for every kind. In [one run](#pay) of 100 steps with MiniLM, taggers and coders earned equally, and translators 60 to 71% as much.
 The policy's `task_weights` can raise a task's scores. Shuffled tags, label sets and pairs earned 12 to 18% in that run, and were discounted by 99% from step 40 on.
 
 - The [label test](label-test.md#wrong-labels) finds wrong targets once the model has learned something about their task. It does not find random words in a language model's text.
 - Honest updates of different kinds differ in size, so `max_norm_percent` shrinks a large update without lowering its pay. A minority's kind can therefore learn more slowly once the other kinds have converged.
 - A member whose samples take over three times as long as the others' can count as [slow](../docs/pay.md#distant-and-slow-members). An archive with samples of 256 tokens, beside rows of about 17, supplied a third fewer samples.
-  Choose a `sequence_length` near the length of the longest pairs and sentences.
+  A verified length prevents that.

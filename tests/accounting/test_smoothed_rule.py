@@ -46,6 +46,13 @@ def test_verified_length_pays_for_tokens_as_far_as_scores_support(token_count, q
     assert compute_relative_pay(month, pay_rules=rules) == [100] * 7 + [expected_percent]
 
 
+def test_verified_task_compares_a_member_only_with_that_tasks_members():
+    month = [create_step([9000] * 6 + [1000, 1000, 1000, 400, 0] + [9000] * 6)] * 100
+    tasks = dict.fromkeys(MEMBER_IDS[6:10], "tags") | {MEMBER_IDS[10]: "pairs"}
+    assert compute_relative_pay(month)[6:11] == [17, 17, 17, 7, 0]
+    assert compute_relative_pay(month, pay_rules=PayRules(member_tasks=tasks))[6:11] == [100, 100, 100, 60, 0]
+
+
 @pytest.mark.parametrize("offset", [0, -500], ids=["converged", "overfitted"])
 @pytest.mark.parametrize("first_quota", [10, 200], ids=["equal", "dominant"])
 def test_noise_does_not_separate_equal_members(offset, first_quota):
@@ -216,7 +223,8 @@ def test_weights_equal_the_reference_and_require_an_applied_update(rule, has_len
             for percent in generator.sample((0, 33, 100), generator.randint(0, 2))
         )
         token_counts = {key: generator.choice((3, 17, 256)) for key in MEMBER_IDS[: 5 * has_lengths : 2]}
-        rules = PayRules(mean_token_counts=token_counts, default_token_count=21)
+        tasks = {key: generator.choice("ab") for key in MEMBER_IDS[: 4 * has_lengths]}
+        rules = PayRules(mean_token_counts=token_counts, default_token_count=21, member_tasks=tasks)
         settlement = settle_months(
             *months, rule=rule, max_rate_percent=max_rate_percent, adjustments=adjustments, pay_rules=rules
         )

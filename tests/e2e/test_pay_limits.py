@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.audit.exports import audit_export
 from guildhall.accounting.audit.pay_audit import PayAuditor
-from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.pay_rules import PayRules, VerifiedData
 from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.export_format import read_export
@@ -23,6 +23,7 @@ from tests.support.cluster import create_test_spec, run_cluster, wait_for_steps
 from tests.support.commands import run_guildhall
 from tests.support.waiting import wait_until
 
+TASK = create_test_spec().model.tasks[0].name
 SOURCE_FIELDS = {
     **{f"honest-{index}": {} for index in range(3)},
     "repeater": {"distinct_sample_count": 61},
@@ -62,7 +63,7 @@ def cluster(tmp_path_factory):
 @pytest.fixture(scope="module")
 def export_file(cluster, tmp_path_factory):
     """Covers a change of the rules and a restart of the orchestrator."""
-    lengths = "default_token_count=16", "mean_token_counts.honest-0=4"
+    lengths = "default_token_count=16", "mean_token_counts.honest-0=4", f"member_tasks.honest-0={TASK}"
     assert (
         "max_rate_percent=100" in run_pay_command(cluster, "adopt", "max_rate_percent=100", *lengths).stdout
     )
@@ -96,6 +97,7 @@ def test_operator_sees_the_findings_and_a_member_only_its_own(cluster):
     ("assignments", "message"),
     [
         ("max_rate_percent=99", ">= 100"),
+        ("member_tasks.random=nothing", "unknown tasks=['nothing']"),
         ("default_token_count=9 mean_token_counts.nobody=4", "unknown member_ids=['nobody']"),
         ("default_token_count=9 mean_token_counts.random=2560", "no sample has a mean of 2560 tokens"),
     ],
@@ -106,7 +108,7 @@ def test_invalid_rules_are_refused(cluster, assignments, message):
 
 def test_verified_length_counts_from_the_next_month_and_is_hidden_from_other_members(cluster, export_file):
     first, second = audit_export(export_file).settlements.values()
-    assert (first.relative_lengths, second.relative_lengths) == (UNSET, {"honest-0": 250})
+    assert (first.verified_data, second.verified_data) == (UNSET, {"honest-0": VerifiedData(250, TASK)})
     assert second.amounts["honest-0"] < 0.5 * max(second.amounts.values())
     assert not [
         *check_amounts_follow_from_the_entries(
@@ -115,10 +117,12 @@ def test_verified_length_counts_from_the_next_month_and_is_hidden_from_other_mem
     ]
     for member_id, expected_counts in ("honest-0", {"honest-0": 4}), ("honest-1", {}):
         with cluster.create_client(member_id) as client:
-            assert client.get_pay_rules().current.mean_token_counts == expected_counts
-            assert (
-                client.get_settlement(second.month).relative_lengths or {}
-            ).keys() == expected_counts.keys()
+            rules = client.get_pay_rules().current
+            assert (rules.mean_token_counts, rules.member_tasks.keys()) == (
+                expected_counts,
+                expected_counts.keys(),
+            )
+            assert (client.get_settlement(second.month).verified_data or {}).keys() == expected_counts.keys()
 
 
 def test_audit_reproduces_discounts_and_amounts_across_a_restart(export_file):
@@ -131,7 +135,7 @@ def test_audit_reproduces_discounts_and_amounts_across_a_restart(export_file):
 
 
 @pytest.mark.parametrize(
-    "name", ["discount", "sample_count", "batch_size", "max_rate_percent", "relative_lengths"]
+    "name", ["discount", "sample_count", "batch_size", "max_rate_percent", "verified_data"]
 )
 def test_audit_detects_a_wrong_limit(export_file, name):
     ledger = ExportedLedger(read_export(export_file))
@@ -147,8 +151,8 @@ def test_audit_detects_a_wrong_limit(export_file, name):
                 replace(record, batch_size=record.batch_size + (name == "batch_size")), entries, control
             )
         terms = (
-            {"relative_lengths": {"random": 2000}}
-            if name == "relative_lengths"
+            {"verified_data": {"random": VerifiedData(2000)}}
+            if name == "verified_data"
             else {"max_rate_percent": None}
         )
         auditor.verify_months(ledger.months, [replace(ledger.settlements[0].settlement, **terms)])

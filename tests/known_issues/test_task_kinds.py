@@ -11,7 +11,17 @@ from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update
 from guildhall.models.factory import build_model
+from tests.support.random_steps import create_step, get_percentages, settle_months
 from tests.support.task_kinds import MIXED_SPEC
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the service cannot know a protected member's task"
+)
+def test_kinds_earn_alike_without_member_tasks():
+    """These are the scores per sample of three archives, a clinic and a translator in the example."""
+    percentages = get_percentages(settle_months([create_step([127, 127, 128, 14, 12])] * 100), 5)
+    assert percentages.min() >= 0.75 * percentages.max()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the norm limit counts samples, not tokens")

@@ -4,7 +4,7 @@ import itertools
 
 import numpy as np
 
-from guildhall.accounting.control.pay_rules import compute_relative_lengths
+from guildhall.accounting.control.pay_rules import get_verified_data
 from guildhall.accounting.entries import Reason, Status, create_entries
 from guildhall.accounting.pay.month_totals import Boundary, compute_month_totals
 from guildhall.accounting.pay.settlement import settle_totals
@@ -46,7 +46,7 @@ def settle_boundaries(
 ):
     """Settle the month between the last two of boundaries."""
     history = [compute_month_totals("", 0, 0, MEMBER_IDS, *pair) for pair in itertools.pairwise(boundaries)]
-    terms = rule, max_rate_percent, adjustments, version, compute_relative_lengths(pay_rules)
+    terms = rule, max_rate_percent, adjustments, version, get_verified_data(pay_rules)
     return settle_totals(history[::-1], REVENUE_CENTS, *terms)
 
 

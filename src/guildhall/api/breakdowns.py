@@ -65,7 +65,7 @@ class BreakdownReader:
             history = await load_month_history(
                 self._ledger.store, self._ledger.replicas, view, month, rule, rule_version
             )
-            terms = rule, history.max_rate_percent, rule_version, history.relative_lengths
+            terms = rule, history.max_rate_percent, rule_version, history.verified_data
             return _CountedMonths(history, await asyncio.to_thread(value_months, history.totals, *terms))
 
         end_step = view.head.model_version if month.end_step is None else month.end_step
@@ -83,7 +83,7 @@ class BreakdownReader:
                 history.max_rate_percent,
                 adjustments,
                 rule_version,
-                history.relative_lengths,
+                history.verified_data,
             ),
         )
         samples = {

@@ -1,6 +1,6 @@
 """guildhall pay: the limits on pay, and which members reach them."""
 
-from typing import Annotated
+from typing import Annotated, Any
 
 import rich
 import typer
@@ -8,7 +8,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from rich.table import Column, Table
 
-from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.pay_rules import MEMBER_TABLE_NAMES, PayRules
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.training import AssignmentsArgument, apply_assignments, print_fields
@@ -32,11 +32,9 @@ def adopt_rules(client: Client, assignments: AssignmentsArgument = None) -> None
     """Adopt or change the pay rules from the next month on, for example: max_rate_percent=200."""
     info = _fill_settlement_rules(client.get_pay_rules())
     rules = info.scheduled or info.current or PayRules(settlement_rule="smoothed")
-    rules = apply_assignments(
-        replace(rules, mean_token_counts=rules.mean_token_counts or {}), assignments or []
-    )
-    # Clients of release 0.4.0 refuse rules with this key.
-    rules = replace(rules, mean_token_counts=rules.mean_token_counts or UNSET)
+    rules = apply_assignments(_replace_empty_tables(rules, {}), assignments or [])
+    # Clients of release 0.4.0 refuse rules with these keys.
+    rules = _replace_empty_tables(rules, UNSET)
     _print_rules(client.schedule_pay_rules(rules, info.version))
 
 
@@ -55,6 +53,10 @@ def show_standings(
         rich.print(_create_table(standings))
     else:
         print("No discounts or findings.")
+
+
+def _replace_empty_tables(rules: PayRules, value: Any) -> PayRules:
+    return replace(rules, **{name: getattr(rules, name) or value for name in MEMBER_TABLE_NAMES})
 
 
 def _create_table(standings: list[Standing]) -> Table:

@@ -111,7 +111,7 @@ class CooperativeSpec(Settings, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         self.policy.validate_task_names(self.model)
-        self.pay_rules.validate_token_counts(self.model, {member.member_id for member in self.members})
+        self.pay_rules.validate_verified_data(self.model, {member.member_id for member in self.members})
         if len(self.members) > MAX_MEMBER_COUNT:
             raise ValueError(f"members has {len(self.members)} entries; the limit is {MAX_MEMBER_COUNT}")
 

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.control.events import Event
-from guildhall.accounting.control.pay_rules import LENGTH_SCALE, compute_relative_lengths
+from guildhall.accounting.control.pay_rules import LENGTH_SCALE, get_verified_data
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepRecord
@@ -75,11 +75,9 @@ def scale_by_length(control: ControlState, member_indexes: Integers, sample_coun
     """Return the samples of the default length that take as long. A scheduled length counts at once."""
     lengths = np.full(len(control.members), LENGTH_SCALE)
     schedule = control.scheduled_pay_rules
-    for member_id, length in compute_relative_lengths(
-        schedule.rules if schedule else control.pay_rules
-    ).items():
+    for member_id, data in get_verified_data(schedule.rules if schedule else control.pay_rules).items():
         if member := control.members.get(member_id):
-            lengths[member.index] = length
+            lengths[member.index] = data.relative_length
     return np.asarray(-(-sample_counts * lengths[member_indexes] // LENGTH_SCALE))
 
 

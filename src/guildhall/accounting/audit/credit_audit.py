@@ -112,7 +112,7 @@ class CreditAuditor:
             settlement.max_rate_percent,
             settlement.adjustments,
             min(max(1, settlement.rule_version), RULE_VERSION),
-            settlement.relative_lengths or None,
+            settlement.verified_data or None,
         )
         for name in Settlement.__struct_fields__:
             if getattr(settlement, name) != getattr(expected, name):

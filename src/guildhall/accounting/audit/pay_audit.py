@@ -8,7 +8,7 @@ from msgspec import UNSET
 from guildhall.accounting.audit.legacy_discounts import LegacyDiscounts
 from guildhall.accounting.control.events import PayRulesAdopted
 from guildhall.accounting.control.months import Month, get_month_of_step
-from guildhall.accounting.control.pay_rules import compute_relative_lengths
+from guildhall.accounting.control.pay_rules import get_verified_data
 from guildhall.accounting.control.quotas import QUOTA_CHANGES, allocate_batch
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, create_entries
@@ -104,7 +104,7 @@ class PayAuditor:
             rules = self._rules[max(step for step in self._rules if step < settlement.end_step)]
             terms = {
                 "max_rate_percent": rules.max_rate_percent if rules else None,
-                "relative_lengths": compute_relative_lengths(rules) or UNSET,
+                "verified_data": get_verified_data(rules) or UNSET,
             }
             for name, expected in terms.items():
                 if (actual := getattr(settlement, name)) != expected:

@@ -13,8 +13,18 @@ from guildhall.errors import InvalidInputError
 SettlementRule = Literal["monthly", "smoothed"]
 TokenCount = Annotated[int, Meta(ge=1, le=1 << 20)]
 
+# The fields of PayRules that are keyed by member_id.
+MEMBER_TABLE_NAMES = ("mean_token_counts", "member_tasks")
 # The relative length of a sample with default_token_count tokens.
 LENGTH_SCALE = 1000
+
+
+class VerifiedData(Struct, frozen=True):
+    """What the pay rules state about one member's samples."""
+
+    relative_length: Annotated[int, Meta(ge=1)] = LENGTH_SCALE
+    # Empty for the members that have none in member_tasks.
+    task: str = ""
 
 
 class PayRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -36,15 +46,21 @@ class PayRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     mean_token_counts: dict[Identifier, TokenCount] | UnsetType = UNSET
     # The mean of every other member.
     default_token_count: TokenCount | UnsetType = UNSET
+    # By member_id, the task of its rows as the operator has verified it. Scores differ severalfold between
+    # kinds of task, so the smoothed rule compares a member only with those that have the same value here.
+    member_tasks: dict[Identifier, str] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         if self.mean_token_counts and not self.default_token_count:
             raise ValueError("mean_token_counts requires default_token_count, the mean of the other members")
 
-    def validate_token_counts(self, model: ModelSpec, member_ids: Container[str]) -> None:
-        counts = self.mean_token_counts or {}
-        if unknown_ids := [member_id for member_id in counts if member_id not in member_ids]:
-            raise InvalidInputError(f"mean_token_counts has unknown member_ids={unknown_ids}")
+    def validate_verified_data(self, model: ModelSpec, member_ids: Container[str]) -> None:
+        counts, tasks = self.mean_token_counts or {}, self.member_tasks or {}
+        if unknown_ids := [member_id for member_id in counts | tasks if member_id not in member_ids]:
+            raise InvalidInputError(f"the pay rules name unknown member_ids={unknown_ids}")
+        names = [task.name for task in model.tasks]
+        if unknown_names := sorted({*tasks.values()} - {*names}):
+            raise InvalidInputError(f"member_tasks has unknown tasks={unknown_names}; the tasks are {names}")
         # An embedding pair has two sequences.
         if (count := max(*counts.values(), self.default_token_count or 0, 0)) > 2 * model.sequence_length:
             raise InvalidInputError(
@@ -55,9 +71,15 @@ class PayRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return replace(self, settlement_rule=default) if self.settlement_rule is UNSET else self
 
 
-def compute_relative_lengths(rules: PayRules | None) -> dict[str, int]:
-    """Return the verified lengths by member_id, rounded up. Every other member has LENGTH_SCALE."""
-    if not (rules and rules.mean_token_counts and rules.default_token_count):
+def get_verified_data(rules: PayRules | None) -> dict[str, VerifiedData]:
+    """Return it by member_id, with lengths rounded up. Every other member has the defaults."""
+    if not rules:
         return {}
-    counts = sorted(rules.mean_token_counts.items())
-    return {member_id: -(-LENGTH_SCALE * count // rules.default_token_count) for member_id, count in counts}
+    counts, tasks = rules.mean_token_counts or {}, rules.member_tasks or {}
+    default_count = rules.default_token_count or 1
+    return {
+        key: VerifiedData(
+            -(-LENGTH_SCALE * counts.get(key, default_count) // default_count), tasks.get(key, "")
+        )
+        for key in sorted(counts | tasks)
+    }

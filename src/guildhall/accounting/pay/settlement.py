@@ -1,13 +1,12 @@
 """Division of a month's revenue among members, in exact integer arithmetic."""
 
 from collections.abc import Mapping, Sequence
-from typing import Annotated
 
-from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from guildhall.accounting.control.adjustments import Adjustment, select_effective_adjustments
-from guildhall.accounting.control.pay_rules import SettlementRule
+from guildhall.accounting.control.pay_rules import SettlementRule, VerifiedData
 from guildhall.accounting.pay.month_totals import MonthTotals
 from guildhall.accounting.pay.month_values import compute_weight
 from guildhall.accounting.pay.valuation import RULE_VERSION, value_months
@@ -38,8 +37,8 @@ class Settlement(Struct, frozen=True, kw_only=True):
     # This month's credit - penalty by member_id. Empty under the monthly rule without adjustments, where
     # a positive net score is the weight plus the excess score.
     net_scores: dict[str, int] = {}
-    # The result of compute_relative_lengths for the month's pay rules, unless that is empty.
-    relative_lengths: dict[str, Annotated[int, Meta(ge=1)]] | UnsetType = UNSET
+    # The result of get_verified_data for the month's pay rules, unless that is empty.
+    verified_data: dict[str, VerifiedData] | UnsetType = UNSET
 
     def get_positive_net_score(self, member_id: str) -> int:
         if self.net_scores:
@@ -126,11 +125,11 @@ def settle_totals(
     max_rate_percent: int | None,
     adjustments: tuple[Adjustment, ...] = (),
     rule_version: int = RULE_VERSION,
-    relative_lengths: Mapping[str, int] | None = None,
+    verified_data: Mapping[str, VerifiedData] | None = None,
 ) -> Settlement:
     """Settle the month of history[0]; see value_months."""
     totals = history[0]
-    months = value_months(history, rule, max_rate_percent, rule_version, relative_lengths)
+    months = value_months(history, rule, max_rate_percent, rule_version, verified_data)
     effective_adjustments = select_effective_adjustments(adjustments)
     weights, excess_scores = {}, {}
     for member_id in sorted(totals.net_scores):
@@ -148,7 +147,7 @@ def settle_totals(
         rule_version=rule_version,
         adjustments=adjustments,
         net_scores=totals.net_scores if rule == "smoothed" or adjustments else {},
-        relative_lengths=dict(relative_lengths or {}) or UNSET,
+        verified_data=dict(verified_data or {}) or UNSET,
     )
 
 

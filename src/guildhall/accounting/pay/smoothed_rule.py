@@ -4,10 +4,11 @@ journal/continuous-settlement.md defines it, and has the measurements.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from fractions import Fraction
 
-from guildhall.accounting.control.pay_rules import LENGTH_SCALE
+from guildhall.accounting.control.pay_rules import LENGTH_SCALE, VerifiedData
 from guildhall.accounting.pay.month_totals import MonthTotals
 from guildhall.accounting.pay.month_values import MonthValues, Rational, value_rate
 from guildhall.accounting.pay.weighted_totals import FULL_STEP_WEIGHT, MemberTotals
@@ -24,6 +25,9 @@ MIN_NORM_FRACTION = Fraction(1, 5)
 NOISE_ERROR_COUNT = 3
 # Honest data on a rare task differs from the median rate by up to 1 / this of it.
 MIN_TOLERANCE_DIVISOR = 3
+# The members of a task are compared with at least 1 / this of the overall median, so that a task's only
+# member earns nothing for useless data. Honest kinds differed by up to a factor of 11.
+MIN_TASK_RATE_DIVISOR = 16
 # Rates and relative norms are floored to multiples of its inverse.
 PRECISION = 10**15
 
@@ -34,7 +38,7 @@ def is_history_complete(months: Sequence[MonthTotals]) -> bool:
 
 
 def value_months(
-    months: Sequence[MonthTotals], max_rate_percent: int | None, relative_lengths: Mapping[str, int]
+    months: Sequence[MonthTotals], max_rate_percent: int | None, verified_data: Mapping[str, VerifiedData]
 ) -> list[MonthValues]:
     """A member receives its value per unit of enrollment in months, for its enrollment in the paid period.
 
@@ -70,10 +74,13 @@ def value_months(
         for member_id in months[0].members
         if (enrollment := sum_enrollment(member_id, counted_coefficients))
     }
-    lengths = {key: Fraction(length, LENGTH_SCALE) for key, length in relative_lengths.items()}
     return [
         _value_month(
-            totals, max_rate_percent, lengths, {key: each * ratio for key, ratio in ratios.items()}, fraction
+            totals,
+            max_rate_percent,
+            verified_data,
+            {key: each * ratio for key, ratio in ratios.items()},
+            fraction,
         )
         for totals, each, fraction in zip(months, multipliers, paid_fractions, strict=True)
     ]
@@ -91,7 +98,7 @@ def _compute_month_size(totals: MonthTotals) -> Fraction:
 def _value_month(
     totals: MonthTotals,
     max_rate_percent: int | None,
-    length_factors: Mapping[str, Fraction],
+    verified_data: Mapping[str, VerifiedData],
     factors: Mapping[str, Fraction],
     paid_fraction: Fraction,
 ) -> MonthValues:
@@ -106,15 +113,18 @@ def _value_month(
     }
     rates = {key: mean_rate + PRECISION * each.excess_score // divisors[key] for key, each in members.items()}
     noises = {key: _estimate_noise(each, divisors[key]) for key, each in members.items()}
+    length_factors = {
+        key: Fraction(each.relative_length, LENGTH_SCALE) for key, each in verified_data.items()
+    }
     # Rates are per token, so a length that the scores do not support earns little while the model learns.
     for key in length_factors.keys() & members.keys():
         rates[key] //= length_factors[key]
         noises[key] //= length_factors[key]
-    median_rate = _compute_band_mean(rates, votes)
-    deviation = max(_compute_median_deviation(rates, median_rate, votes), _compute_band_mean(noises, votes))
+    references = _compute_references(rates, noises, votes, verified_data)
     novelty_factors = _compute_novelty_factors(members, votes)
     values, limited_values = {}, {}
     for member_id, member in members.items():
+        median_rate, deviation = references[member_id]
         percent = limited_percent = (
             100
             * member.applied
@@ -143,6 +153,30 @@ def _value_month(
         is_weighted=True,
         length_factors=length_factors,
     )
+
+
+def _compute_references(
+    rates: Mapping[str, int],
+    noises: Mapping[str, int],
+    votes: Mapping[str, int],
+    verified_data: Mapping[str, VerifiedData],
+) -> dict[str, tuple[int, int]]:
+    """Return, for each member, the median rate and the deviation among the members with its verified task."""
+    overall_rate = _compute_band_mean(rates, votes)
+    min_rate = min(overall_rate, overall_rate // MIN_TASK_RATE_DIVISOR)
+    groups: defaultdict[str, dict[str, int]] = defaultdict(dict)
+    for member_id, vote in votes.items():
+        groups[verified_data[member_id].task if member_id in verified_data else ""][member_id] = vote
+    references: dict[str, tuple[int, int]] = {}
+    for own_votes in groups.values():
+        own_rates, own_noises = ({key: values[key] for key in own_votes} for values in (rates, noises))
+        median_rate = _compute_band_mean(own_rates, own_votes)
+        deviation = max(
+            _compute_median_deviation(own_rates, median_rate, own_votes),
+            _compute_band_mean(own_noises, own_votes),
+        )
+        references |= dict.fromkeys(own_votes, (max(median_rate, min_rate), deviation))
+    return references
 
 
 def _compute_median_deviation(rates: Mapping[str, int], median_rate: int, votes: Mapping[str, int]) -> int:

@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from fractions import Fraction
 
-from guildhall.accounting.control.pay_rules import SettlementRule
+from guildhall.accounting.control.pay_rules import SettlementRule, VerifiedData
 from guildhall.accounting.pay import earlier_smoothed_rule, smoothed_rule
 from guildhall.accounting.pay.month_totals import MonthTotals
 from guildhall.accounting.pay.month_values import MonthValues
@@ -26,12 +26,12 @@ def value_months(
     rule: SettlementRule,
     max_rate_percent: int | None,
     rule_version: int = RULE_VERSION,
-    relative_lengths: Mapping[str, int] | None = None,
+    verified_data: Mapping[str, VerifiedData] | None = None,
 ) -> list[MonthValues]:
     """Return the months that count for history[0]. history continues with earlier months, the latest first.
 
     The smoothed rule needs them until is_history_complete holds. Months without steps may be omitted.
-    Only that rule uses relative_lengths, which is a result of compute_relative_lengths.
+    Only that rule uses verified_data, which is a result of get_verified_data.
     """
     if rule == "monthly":
         return [_value_net_scores(history[0], max_rate_percent)]
@@ -47,7 +47,7 @@ def value_months(
         return [_value_net_scores(totals, max_rate_percent) for totals in scored[:1]]
     if rule_version < RULE_VERSION:
         return earlier_smoothed_rule.value_months(counted, max_rate_percent, rule_version)
-    return smoothed_rule.value_months(counted, max_rate_percent, relative_lengths or {})
+    return smoothed_rule.value_months(counted, max_rate_percent, verified_data or {})
 
 
 def is_history_complete(history: Sequence[MonthTotals], rule_version: int) -> bool:

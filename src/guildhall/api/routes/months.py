@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterable
+from typing import TypeVar
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -18,6 +19,8 @@ from guildhall.api.context import RequestContext
 from guildhall.api.operations import ETCD_SCAN_COST_SECONDS, OperationGroup
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.schemas.pay_schemas import AdjustmentRequest
+
+Row = TypeVar("Row")
 
 group = OperationGroup("months")
 
@@ -174,7 +177,7 @@ def _select_visible_amounts(context: RequestContext, settlement: Settlement) -> 
     if (member_id := context.caller.member_id) is None:
         return settlement
 
-    def select_rows(table: dict[str, int]) -> dict[str, int]:
+    def select_rows(table: dict[str, Row]) -> dict[str, Row]:
         return {member_id: table[member_id]} if member_id in table else {}
 
     return replace(
@@ -183,6 +186,6 @@ def _select_visible_amounts(context: RequestContext, settlement: Settlement) -> 
         weights=select_rows(settlement.weights),
         excess_scores=select_rows(settlement.excess_scores),
         net_scores=select_rows(settlement.net_scores),
-        relative_lengths=select_rows(settlement.relative_lengths or {}) or UNSET,
+        verified_data=select_rows(settlement.verified_data or {}) or UNSET,
         adjustments=tuple(_select_visible_adjustments(context, settlement.adjustments)),
     )

@@ -2,11 +2,12 @@
 
 import asyncio
 from datetime import UTC, datetime
+from typing import Any
 
 from msgspec.structs import replace
 
 from guildhall.accounting.control.months import Month, get_started_month
-from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.pay_rules import MEMBER_TABLE_NAMES, PayRules
 from guildhall.accounting.control.state import ControlState
 from guildhall.api.access import PROFILE_READERS, READERS, can_access_member
 from guildhall.api.context import RequestContext
@@ -27,12 +28,12 @@ EXPLAINED_STEP_COUNT = 1000
 
 @group.add_operation("GET", "/v1/pay-rules", READERS)
 async def get_pay_rules(context: RequestContext) -> PayRulesInfo:
-    """Return the pay rules in force, and any that are scheduled. A member sees only its own token count."""
+    """Return the pay rules in force, and any that are scheduled. A member sees only its own verified data."""
     control = context.view.control
     schedule = control.scheduled_pay_rules
     return PayRulesInfo(
-        current=_select_visible_counts(context, control.pay_rules),
-        scheduled=_select_visible_counts(context, schedule.rules) if schedule else None,
+        current=_select_visible_rules(context, control.pay_rules),
+        scheduled=_select_visible_rules(context, schedule.rules) if schedule else None,
         first_scheduled_month=schedule.first_month if schedule else None,
         version=compute_setting_version(_get_latest_rules(control)),
     )
@@ -46,7 +47,7 @@ async def schedule_pay_rules(
 
     A change gets 409 if base_version is given and is not the version of the pay rules.
     """
-    body.validate_token_counts(context.view.control.manifest.model, context.view.control.members)
+    body.validate_verified_data(context.view.control.manifest.model, context.view.control.members)
     if body != (latest_rules := _get_latest_rules(context.view.control)):
         require_base_version(latest_rules, base_version)
     await schedule_next_pay_rules(context.ledger.metadata, body, context.append_change)
@@ -116,12 +117,14 @@ async def _read_standings(context: RequestContext, member_id: str | None) -> lis
     return [replace(each, copied_member_id=None) for each in standings]
 
 
-def _select_visible_counts(context: RequestContext, rules: PayRules | None) -> PayRules | None:
-    if not (rules and rules.mean_token_counts):
-        return rules
-    counts = rules.mean_token_counts.items()
-    visible_counts = {key: count for key, count in counts if can_access_member(context.caller, key)}
-    return replace(rules, mean_token_counts=visible_counts)
+def _select_visible_rules(context: RequestContext, rules: PayRules | None) -> PayRules | None:
+    tables = {name: getattr(rules, name, None) for name in MEMBER_TABLE_NAMES}
+    visible_tables: dict[str, Any] = {
+        name: {key: value for key, value in table.items() if can_access_member(context.caller, key)}
+        for name, table in tables.items()
+        if table
+    }
+    return rules and replace(rules, **visible_tables)
 
 
 def _get_latest_rules(control: ControlState) -> PayRules | None:

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from guildhall.accounting.control.months import Month
-from guildhall.accounting.control.pay_rules import SettlementRule, compute_relative_lengths
+from guildhall.accounting.control.pay_rules import SettlementRule, VerifiedData, get_verified_data
 from guildhall.accounting.pay.month_totals import Boundary, MonthTotals, compute_month_totals
 from guildhall.accounting.pay.valuation import RULE_VERSION, is_history_complete
 from guildhall.errors import GuildhallError
@@ -28,7 +28,7 @@ class MonthHistory:
     totals: list[MonthTotals]
     # Those of the pay rules which the last step of the first of these months pinned.
     max_rate_percent: int | None
-    relative_lengths: dict[str, int]
+    verified_data: dict[str, VerifiedData]
 
 
 async def prepare_month_histories(
@@ -66,7 +66,7 @@ async def load_month_history(
         for each in months
     ]
     rules = await replicas.get_pay_rules(view.head, ranges[0][1])
-    history = MonthHistory([], rules.max_rate_percent if rules else None, compute_relative_lengths(rules))
+    history = MonthHistory([], rules.max_rate_percent if rules else None, get_verified_data(rules))
     boundaries: dict[int, Boundary] = {}
     for index, (start_step, end_step) in enumerate(ranges):
         if start_step not in boundaries:

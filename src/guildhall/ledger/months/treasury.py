@@ -388,7 +388,7 @@ class Treasury:
             history.max_rate_percent,
             adjustments,
             rule_version,
-            history.relative_lengths,
+            history.verified_data,
         )
 
     async def _store_settlement(

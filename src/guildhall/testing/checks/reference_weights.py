@@ -1,5 +1,6 @@
 """The weights of journal/continuous-settlement.md, from entries and without the product's accounting code."""
 
+import functools
 import math
 import statistics
 from collections import Counter
@@ -41,8 +42,9 @@ def compute_reference_weights(
 ) -> dict[str, int]:
     """months are all months up to that of settlement, in order.
 
-    Only the adjustments of settlement are read, and only the token counts of pay_rules.
+    Only the adjustments of settlement are read, and only the token counts and tasks of pay_rules.
     """
+    tasks = (pay_rules.member_tasks or {}) if pay_rules else {}
     lengths = dict.fromkeys(member_ids, Fraction(1))
     if pay_rules and pay_rules.default_token_count:
         for key, count in (pay_rules.mean_token_counts or {}).items():
@@ -50,7 +52,9 @@ def compute_reference_weights(
     weights = (
         _weigh_by_month(member_ids, months[-1], max_rate_percent)
         if rule == "monthly"
-        else _weigh_smoothly([_sum_steps(member_ids, steps) for steps in months], max_rate_percent, lengths)
+        else _weigh_smoothly(
+            [_sum_steps(member_ids, steps) for steps in months], max_rate_percent, lengths, tasks
+        )
     )
     percentages = {each.member_id: 100 - each.discount_percent for each in settlement.adjustments}
     return {key: weight * percentages.get(key, 100) // 100 for key, weight in weights.items()}
@@ -118,7 +122,10 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Su
 
 
 def _weigh_smoothly(
-    months: Sequence[_Sums], max_rate_percent: int | None, lengths: Mapping[str, Fraction]
+    months: Sequence[_Sums],
+    max_rate_percent: int | None,
+    lengths: Mapping[str, Fraction],
+    tasks: Mapping[str, str],
 ) -> dict[str, int]:
     months = [month for month in months if month.applied]
     values, enrollment, paid_enrollment = (dict[str, Fraction]() for _ in range(3))
@@ -130,7 +137,7 @@ def _weigh_smoothly(
         latest_quota = Fraction(months[-1].total["quota"], months[-1].total["weight"])
         paid_weight = min(weight, max(0, 100_000 - later_weight)) if later_weight else weight
         for sums, terms, coefficient in (
-            (values, _value_month(month, max_rate_percent, lengths), 3 - age),
+            (values, _value_month(month, max_rate_percent, lengths, tasks), 3 - age),
             (enrollment, month.enrollment, 3 - age),
             (paid_enrollment, month.enrollment, paid_weight * latest_quota / month.total["quota"]),
         ):
@@ -144,24 +151,32 @@ def _weigh_smoothly(
 
 
 def _value_month(
-    month: _Sums, max_rate_percent: int | None, lengths: Mapping[str, Fraction]
+    month: _Sums, max_rate_percent: int | None, lengths: Mapping[str, Fraction], tasks: Mapping[str, str]
 ) -> dict[str, int]:
     applied = month.applied
     mean_rate = 10**15 * month.total["score"] // applied.total()
     magnitude_rate = 10**15 * month.magnitude.total() // applied.total() or 1
     divisors = {key: max(applied[key], 10**15 * month.magnitude[key] // magnitude_rate) for key in applied}
     rates = {key: (mean_rate + 10**15 * month.score[key] // divisors[key]) // lengths[key] for key in applied}
-    median = _average_band(rates, applied, 40)
-    deviations = {key: abs(rate - median) for key, rate in rates.items()}
-    votes = {key: min(Fraction(applied[key]), Fraction(applied.total() - applied[key], 4)) for key in applied}
     spreads = {key: 10**15 * (month.spread[key] - abs(month.score[key])) // divisors[key] for key in applied}
     roots = {key: math.isqrt(1000 * max(1000, month.applied_weight[key])) for key in applied}
     noises = {key: 3000 * spread // roots[key] // lengths[key] for key, spread in spreads.items()}
-    common_deviation = max(_average_band(deviations, votes, 40), _average_band(noises, applied, 40))
     norms = {key: 10**15 * month.norm[key] // applied[key] for key in applied}
     low_norm = _average_band(norms, applied, 10)
     values = {}
+    overall_median = _average_band(rates, applied, 40)
+
+    @functools.cache
+    def measure_task(task: str | None) -> tuple[int, int]:
+        peers = Counter({key: count for key, count in applied.items() if tasks.get(key) == task})
+        median = _average_band({key: rates[key] for key in peers}, peers, 40)
+        votes = {key: min(Fraction(peers[key]), Fraction(peers.total() - peers[key], 4)) for key in peers}
+        spread = _average_band({key: abs(rates[key] - median) for key in peers}, votes, 40)
+        noise = _average_band({key: noises[key] for key in peers}, peers, 40)
+        return max(median, min(overall_median, overall_median // 16)), max(spread, noise)
+
     for key in rates:
+        median, common_deviation = measure_task(tasks.get(key))
         deviation = max(common_deviation, noises[key])
         scale, tolerance = max(abs(median), 5 * deviation), max(deviation, abs(median) // 3)
         rate = max(rates[key], min(0, median, rates[key] + 10 * tolerance))
