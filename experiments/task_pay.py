@@ -117,7 +117,8 @@ def create_cooperative(
         model=model,
         control=apply_events(None, (events.Event(*each) for each in enumerate(changes, 1))),
         checkpoint=Checkpoint(
-            create_second_moment(gradient, model.moment_part_starts), np.zeros(0, np.int64)
+            create_second_moment(gradient, model.moment_part_starts, model.moment_factor),
+            np.zeros(0, np.int64),
         ),
         validation=LossEvaluator(model, pool),
         skills={},

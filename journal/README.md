@@ -133,6 +133,8 @@ A last section named "The design in release 0.5.0" has the formulas and details 
 | [Exports and the dashboard](exports-and-dashboard.md) | A model class for transformers, pinned revisions, and the URL as the only selection |
 | [Warm-up and deadlines](warm-up-and-deadlines.md) | When a worker may train, limits that follow the model, and a budget for each member's delays |
 | [Model changes](model-changes.md) | One atomic commit up to a checkpoint, and which rules and weights carry over |
+| [Token pay](token-pay.md) | Verified lengths and tasks in the settlement and the deadlines |
+| [Language model defaults](language-model-defaults.md) | Why perplexity lagged behind PEFT, and the attention kernel's float32 error |
 | [Task heads](task-heads.md) | The adapters and heads of each kind, and how they compare with centralized PEFT |
 | [Task kinds](task-kinds.md) | One readout per kind, the label test for several heads, pay, and the noise floors |
 | [Masked tokens](masked-tokens.md) | One mask per sample, a frozen output layer, and why it does not hide the tokens |

@@ -180,7 +180,7 @@ Encoders such as BERT, RoBERTa, MPNet, ALBERT and ModernBERT work with the defau
 
 | Option | Default |
 | --- | --- |
-| `lora_rank`, `lora_alpha`, `lora_dropout` | 8, 16, 0. With [heads](task-heads.md#heads), `lora_alpha` is 8, or 2 beside a language model's head. |
+| `lora_rank`, `lora_alpha`, `lora_dropout` | 8, 16, 0. With [heads](task-heads.md#heads), `lora_alpha` is 8, 2 beside a language model's head, and [1](language-model-defaults.md) with only that head. |
 | `target_modules` | Comma-separated layer names. By default the query and value projections, or PEFT's choice for the architecture; with heads, `"all-linear"`. |
 | `adapted_layer_count` | The last 3 layers have adapters; all do if `target_modules` is set. Vetoes and scores take time in proportion. |
 | `pretrained_dropout` | `false`; `true` activates the encoder's own dropout in visits |

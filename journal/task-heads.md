@@ -41,7 +41,7 @@ What weakens these figures:
 
 The nodes took 32 to 52% of a cluster's time, and the draw 17 to 45%: it grows with a step's duration, up to the size of the batch itself. The held-out loss of most of these models is measured every 16 steps, so the best version lags, and early ones can be useless.
 
-**Why the language models miss.** Without a cluster, the causal model had 153, 136 and 131 at steps 20, 40 and 60. At step 20 it had 152 without any noise, and 145 with adapters in all six layers, which would need eight times the floor.
+**Why the language models missed,** as we then thought. [Later measurements](language-model-defaults.md) changed their defaults. Without a cluster, the causal model had 153, 136 and 131 at steps 20, 40 and 60. At step 20 it had 152 without any noise, and 145 with adapters in all six layers, which would need eight times the floor.
 A rank of 32 reached 129 at step 60. So the noise is not the limit, and probably the number of steps is: each costs 1,024 samples and nearly as many drawn ones. A draw that is sized in tokens, and a batch below the floor, are the next things to try.
 
 **A protected node needs 1,024 samples,** which we learned from a cluster that never committed. Three training splits were therefore completed from another split, and the baselines repeated. On the first, smaller splits, PEFT had the figures under Problem.
@@ -129,7 +129,7 @@ CPU milliseconds per token of a causal visit, in three alternating runs:
 The kernel needs a packed copy of each matrix for each direction and precision. It competes with MKL, which is slow on this AMD processor, so others will gain less.
 A softmax in tiles of the vocabulary would avoid storing the logits, but needs to take the head apart, and was not built.
 
-Pythia-14m's float32 gradient differs from its float64 one by 12 to 15%, with or without the kernel, probably because its attention logits are very large. It trains, but `entry verify` and the checker were not run on it.
+Pythia-14m's float32 gradient differs from its float64 one by 12 to 15%, with or without the kernel, because of the [fused attention kernel](language-model-defaults.md#pythias-float32-gradient), which is no longer used.
 
 ## Choices without measurements
 

@@ -152,6 +152,14 @@ def test_default_quotas_follow_the_models_floor_but_exceed_no_explicit_batch_siz
     assert list_default_quotas([10_000] * 8, target_batch_size=80) == [10] * 8
 
 
+def test_default_batch_of_a_pretrained_language_model_is_a_third_of_its_floor():
+    task, options = Task("text", kind="causal-language-model"), {"adapted_layer_count": 3}
+    spec = replace(SPEC, factory="huggingface", tasks=(task,), options=options)
+    expected, _ = compute_quotas(np.full(6, 10_000), np.ones(6, bool), TrainingPolicy(), True, 2048, True)
+    assert list_default_quotas([10_000] * 6, spec=spec) == expected.tolist() == [114] * 6
+    assert list_default_quotas([10_000] * 6, spec=replace(spec, tasks=(*SPEC.tasks, task))) == [342] * 6
+
+
 def test_default_quotas_grow_no_further_than_a_quarter_of_small_datasets():
     assert list_default_quotas([400] * 6) == [100] * 6
     assert list_default_quotas([100] * 6) == [32] * 6

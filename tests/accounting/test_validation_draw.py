@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.control.state import apply_events
-from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.manifest import ModelSpec, Task, TrainingPolicy
 from guildhall.accounting.records import decode_record
 from guildhall.accounting.steps.validation_draw import (
     ValidationDraw,
@@ -51,6 +51,12 @@ def test_draw_grows_with_the_duration_of_a_step(fields, expected):
     control = replace(CONTROL, policy=TrainingPolicy(**fields))
     draws = [create_draw(control, random.Random(0), seconds) for seconds in (0, 0.2, 0.3, 3)]
     assert [draw.sample_count for draw in draws] == expected
+
+
+def test_draw_of_a_pretrained_language_model_is_half_as_large_and_does_not_grow():
+    model = ModelSpec(factory="huggingface", tasks=(Task("archive", kind="causal-language-model"),))
+    control = replace(CONTROL, policy=TrainingPolicy(), manifest=replace(CONTROL.manifest, model=model))
+    assert create_draw(control, random.Random(0), 3).sample_count == 128
 
 
 def test_larger_quota_needs_a_proportionally_smaller_draw():

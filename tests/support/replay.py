@@ -25,6 +25,7 @@ from guildhall.testing.checks.reference_rounding import (
 )
 from guildhall.testing.checks.reference_schedule import replay_schedule
 from guildhall.testing.checks.reference_training import (
+    adapts_language_model,
     compute_moment_factors,
     compute_score,
     compute_share_unit,
@@ -101,7 +102,9 @@ class RecordedRun:
         head_shapes = (
             build_model(self.spec.model).parameter_shapes if self.spec.model.has_task_heads else None
         )
-        return CentralizedOptimizer(self.spec.policy, gradient / len(self.held_out_set), head_shapes)
+        optimizer = CentralizedOptimizer(self.spec.policy, gradient / len(self.held_out_set), head_shapes)
+        optimizer.second_moment /= 32 if adapts_language_model(self.spec.model) else 1
+        return optimizer
 
     def verify_steps(self, selected_steps=None):
         """Recompute the updates serially, and assert every path, verdict, score and model version."""

@@ -127,6 +127,13 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, d
         """If not, each sample has one label, and the trunk returns the logits of all tasks in one row."""
         return any(task.needs_own_head for task in self.tasks)
 
+    @property
+    def is_pretrained_language_model(self) -> bool:
+        """Whether the only task adapts a pretrained head. See journal/language-model-defaults.md."""
+        return self.factory == "huggingface" and all(
+            task.is_for_text and task.needs_own_head for task in self.tasks
+        )
+
     @functools.cached_property
     def requires_local_visits(self) -> bool:
         """A split visit would send the targets, which may reveal the text."""

@@ -65,7 +65,7 @@ def create_genesis(
     loss, gradient = LossEvaluator(model, held_out_set or validation).compute_gradient_eagerly(
         model.initial_weights
     )
-    second_moment = create_second_moment(gradient, model.moment_part_starts)
+    second_moment = create_second_moment(gradient, model.moment_part_starts, model.moment_factor)
     payload = create_genesis_payload(changes, model.initial_weights, second_moment, loss, time.time())
     assets = [encode_batch(batch) for batch in (validation, *held_out_sets, *(probe for _, probe in skills))]
     return Genesis(payload=payload, assets=assets)

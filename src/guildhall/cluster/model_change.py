@@ -94,7 +94,9 @@ class ModelChange:
             return NextModel(
                 changes=plan.changes,
                 weights=plan.weights,
-                second_moment=create_second_moment(gradient, self._model.moment_part_starts),
+                second_moment=create_second_moment(
+                    gradient, self._model.moment_part_starts, self._model.moment_factor
+                ),
                 validation_loss=loss,
             )
 

@@ -54,9 +54,12 @@ class FlatModel:
         self.encoder, self.trunk = _create_parts(module)
         # "encoder." sorts before "trunk.", so the encoder's parameters are a prefix of the flat vector.
         self.encoder_parameter_count = self.encoder.prefix_length
-        # The argument of create_second_moment. A linear head's gradient is 30 times the adapters', which
+        # The arguments of create_second_moment. A linear head's gradient is 30 times the adapters', which
         # would hardly learn with one mean for both, as would other heads; see journal/task-heads.md.
         self.moment_part_starts = self._list_head_starts() if spec.has_task_heads else []
+        # Such a model's gradient collapses within a few steps, and a step with noise forgets only 1% of the
+        # moment. The norm limit bounds the first updates instead; see journal/language-model-defaults.md.
+        self.moment_factor = 1 / 32 if spec.is_pretrained_language_model else 1.0
         self.has_tied_parameters = self.trunk.uses_parameter_of(self.encoder)
         self.digest = compute_model_digest(module, spec)
 

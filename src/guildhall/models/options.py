@@ -41,7 +41,7 @@ def complete_options(
         if spec.has_task_heads or (existing_options or {}).get("target_modules") == ALL_LINEAR:
             # The first steps overshoot, which a frozen language head tolerates least.
             alpha = (existing_options or {}).get("lora_alpha")
-            default_alpha = 2 if spec.has_text_task else 8
+            default_alpha = 1 if spec.is_pretrained_language_model else 2 if spec.has_text_task else 8
             defaults |= {
                 "target_modules": ALL_LINEAR,
                 "lora_alpha": alpha if isinstance(alpha, int) else default_alpha,

@@ -36,6 +36,9 @@ MAX_RELATIVE_SAMPLING_RATE = 2
 BASE_QUOTA = 32
 # Fewer members supply no more each, because the noise floor of a larger visit grows with it.
 MIN_FLOOR_MEMBER_COUNT = 6
+# A pretrained language model gains more from further steps than it loses to the supplementary noise, so its
+# batch grows only to the floor divided by this. See journal/language-model-defaults.md.
+LANGUAGE_MODEL_BATCH_DIVISOR = 3
 # The mean quota grows to at most the inverse of this times the median member's rows.
 MIN_STEPS_PER_PASS = 4
 # A verified size raises a quota to at most this many equal shares,
@@ -111,7 +114,8 @@ def _compute_bounds(control: ControlState, member_count: int, median_size: int) 
             batch_size, max(policy.min_quota, min(batch_size // member_count, max_quota)), max_quota
         )
     floor_count = get_min_sample_count(control.manifest.model)
-    floor_quota = math.ceil(floor_count / max(member_count, MIN_FLOOR_MEMBER_COUNT))
+    divisor = LANGUAGE_MODEL_BATCH_DIVISOR if control.manifest.model.is_pretrained_language_model else 1
+    floor_quota = math.ceil(floor_count / (divisor * max(member_count, MIN_FLOOR_MEMBER_COUNT)))
     mean_quota = max(BASE_QUOTA, min(floor_quota, median_size // MIN_STEPS_PER_PASS))
     batch_size = min(batch_size, member_count * mean_quota)
     equal_share = max(policy.min_quota, batch_size // member_count)

@@ -7,7 +7,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from guildhall.accounting.control.state import ControlState
-from guildhall.accounting.manifest import Manifest, TrainingPolicy
+from guildhall.accounting.manifest import Manifest
 
 SEED_BIT_COUNT = 63
 HALF_DIFFERENCE_DTYPE = np.dtype("<f4")
@@ -55,14 +55,20 @@ def encode_drawn_rows(rows: NDArray[np.int64], weights: NDArray[np.float64]) -> 
 
 def get_draw_size(control: ControlState) -> int | None:
     """Return the smallest draw of a step that pins control, or None if it uses the whole pool."""
-    return control.policy.validation_draw_size if control.pay_rules else None
+    return _get_min_draw_size(control) if control.pay_rules else None
 
 
-def get_max_draw_size(policy: TrainingPolicy) -> int:
+def get_max_draw_size(control: ControlState) -> int:
     """A directly scored step takes as much longer as its draw is larger, so growth would gain nothing."""
-    if policy.scoring == "direct":
-        return policy.validation_draw_size
-    return max(policy.validation_draw_size, policy.max_validation_draw_size)
+    if control.policy.scoring == "direct" or control.manifest.model.is_pretrained_language_model:
+        return _get_min_draw_size(control)
+    return max(control.policy.validation_draw_size, control.policy.max_validation_draw_size)
+
+
+def _get_min_draw_size(control: ControlState) -> int:
+    """A language model's sample has several targets. See journal/language-model-defaults.md."""
+    size = control.policy.validation_draw_size
+    return max(2, size // 2) if control.manifest.model.is_pretrained_language_model else size
 
 
 def create_draw(
@@ -76,7 +82,7 @@ def create_draw(
         return None
     period_seconds = SECONDS_PER_DRAW * max(1, mean_quota / REFERENCE_QUOTA)
     size = max(min_size, round(min_size * step_seconds / period_seconds))
-    return ValidationDraw(generator.getrandbits(SEED_BIT_COUNT), min(size, get_max_draw_size(control.policy)))
+    return ValidationDraw(generator.getrandbits(SEED_BIT_COUNT), min(size, get_max_draw_size(control)))
 
 
 def get_held_out_samples(control: ControlState) -> tuple[str, ValidationDraw | None]:

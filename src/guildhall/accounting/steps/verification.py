@@ -264,7 +264,7 @@ def _verify_field(record: StepRecord, name: str, expected: object) -> None:
 def _verify_validation_fields(record: StepRecord, entries: Entries, control: ControlState) -> None:
     draw_size = record.validation_draw.sample_count if record.validation_draw else None
     min_size = None if record.step == GENESIS_STEP else get_draw_size(control)
-    max_size = get_max_draw_size(control.policy)
+    max_size = get_max_draw_size(control)
     if draw_size != min_size and not (min_size and draw_size and min_size <= draw_size <= max_size):
         expected = f"{min_size} to {max_size}" if min_size else None
         raise IntegrityError(f"step={record.step} has {draw_size=}; expected {expected}")

@@ -48,6 +48,7 @@ from guildhall.testing.checks.reference_rounding import (
 from guildhall.testing.checks.reference_training import (
     OptimizerStep,
     Vector64,
+    adapts_language_model,
     compute_moment_factors,
     create_second_moment,
 )
@@ -183,7 +184,8 @@ class Recomputation:
         batch = read_held_out_samples(self._ledger, model_version=0)
         manifest = self._ledger.creation.manifest
         head_shapes = manifest.parameter_shapes if manifest.model.has_task_heads else None
-        return create_second_moment(self._create_baseline(weights, batch).gradient, head_shapes)
+        second_moment = create_second_moment(self._create_baseline(weights, batch).gradient, head_shapes)
+        return second_moment / 32 if adapts_language_model(manifest.model) else second_moment
 
     def _advance_second_moment(self, step: int, second_moment: Vector64, change: Vector64) -> Vector64:
         ledger, record, policy = self._ledger, self._ledger.steps[step], self._ledger.policies[step]

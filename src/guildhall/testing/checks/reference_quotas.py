@@ -18,6 +18,7 @@ def compute_quotas(
     policy: TrainingPolicy,
     has_pay_rules: bool,
     floor_sample_count: int,
+    is_language_model: bool = False,
 ) -> tuple[Integers, list[Integers]]:
     """Return the quotas of step 0, and each group of member indexes within which they rotate."""
     if not sizes.any():
@@ -26,7 +27,8 @@ def compute_quotas(
     member_count, median_size = len(ranking), int(ranking[(len(ranking) - 1) // 2])
     batch_size, max_quota = policy.target_batch_size, policy.max_quota
     if max_quota is None:
-        grown_quota = min(-(-floor_sample_count // max(6, member_count)), median_size // 4)
+        divisor = max(6, member_count) * (3 if is_language_model else 1)
+        grown_quota = min(-(-floor_sample_count // divisor), median_size // 4)
         batch_size = min(batch_size, member_count * max(32, grown_quota))
         share = max(policy.min_quota, batch_size // member_count)
         max_quota = max(32, share, min(3 * share, floor_sample_count // 4))

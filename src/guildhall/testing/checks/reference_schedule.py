@@ -24,6 +24,7 @@ from guildhall.testing.checks.reference_quotas import (
     compute_step_quota_bounds,
     rotate_quotas,
 )
+from guildhall.testing.checks.reference_training import adapts_language_model
 
 # These follow from restores and model changes, and precede every other reason.
 _WITHHOLDING_REASONS = {Reason.UNREVIEWED, Reason.UNCONFIRMED, Reason.MODEL_CHANGE}
@@ -95,6 +96,7 @@ class ReferenceSchedule:
         # The step that began the latest model change.
         self._model_step = 0
         self._floor_sample_count = 0
+        self._is_language_model = False
 
     def skip_step(self, record: StepRecord) -> None:
         """Apply the record's events, and ignore its entries."""
@@ -233,6 +235,7 @@ class ReferenceSchedule:
     def _apply_event(self, event: events.Event) -> None:
         if isinstance(event.change, events.CooperativeCreated | events.ModelChanged):
             self._floor_sample_count = get_min_sample_count(event.change.manifest.model)
+            self._is_language_model = adapts_language_model(event.change.manifest.model)
         match event.change:
             case events.CooperativeCreated(policy=policy) | events.PolicyChanged(policy):
                 self._policy = policy
@@ -324,6 +327,7 @@ class ReferenceSchedule:
             self._policy,
             self._has_pay_rules,
             self._floor_sample_count,
+            self._is_language_model,
         )
 
 

@@ -57,6 +57,12 @@ def compute_learning_rate(policy: TrainingPolicy, step: int) -> float:
     return policy.learning_rate / divisor
 
 
+def adapts_language_model(spec: ModelSpec) -> bool:
+    """Such a model has a smaller first moment, batch and draw."""
+    kinds = {task.kind_name for task in spec.tasks}
+    return spec.factory == "huggingface" and kinds <= {"masked-language-model", "causal-language-model"}
+
+
 def create_second_moment(
     held_out_gradient: Vector64, head_shapes: Mapping[str, tuple[int, ...]] | None = None
 ) -> Vector64:

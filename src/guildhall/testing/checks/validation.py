@@ -11,6 +11,7 @@ from guildhall.data.batch import Batch, count_shared_samples, decode_batch
 from guildhall.data.hashing import hash_counter
 from guildhall.testing.checks.evidence import Check, Evidence
 from guildhall.testing.checks.ledger import ExportedLedger
+from guildhall.testing.checks.reference_training import adapts_language_model
 
 
 def has_rows_outside_the_pool(ledger: ExportedLedger, record: StepRecord) -> bool:
@@ -63,6 +64,8 @@ def check_sample_counts_follow_the_pinned_policy(evidence: Evidence) -> Iterator
         draw = record.validation_draw
         min_size = policy.validation_draw_size
         max_size = max(min_size, policy.max_validation_draw_size) if policy.scoring == "sampled" else min_size
+        if adapts_language_model(evidence.ledger.creation.manifest.model):
+            min_size = max_size = max(2, min_size // 2)
         sizes = range(min_size, max_size + 1)
         if record.format_version > 1 and not (draw and draw.sample_count in sizes):
             yield f"step={record.step} has {draw=} under validation_draw_size={policy.validation_draw_size}"
