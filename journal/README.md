@@ -131,6 +131,8 @@ A last section named "The design in release 0.5.0" has the formulas and details 
 | [Task files](task-files.md) | The task of a row, the units of offsets, TMX unit by unit, and indexing rates |
 | [Dataset index](dataset-index.md) | Positions instead of tokens, duplicates, appends, and why compressed files are copied |
 | [Exports and the dashboard](exports-and-dashboard.md) | A model class for transformers, pinned revisions, and the URL as the only selection |
+| [Rules in the dashboard](rules-in-the-dashboard.md) | Uploading a probe without its other columns, and signing in the browser |
+| [Quality of each task](task-quality.md) | Metrics from the held-out pass, and reading them from a long ledger |
 | [Warm-up and deadlines](warm-up-and-deadlines.md) | When a worker may train, limits that follow the model, and a budget for each member's delays |
 | [Model changes](model-changes.md) | One atomic commit up to a checkpoint, and which rules and weights carry over |
 | [Token pay](token-pay.md) | Verified lengths and tasks in the settlement and the deadlines |
