@@ -45,15 +45,16 @@ def test_other_base_version_conflicts_unless_the_rules_are_current(base_version)
     assert find_removed_rules(CURRENT, draft) == []
 
 
-def test_unchanged_rules_supersede_a_removal_that_timed_out(monkeypatch):
+@pytest.mark.parametrize("rules", [(), (*CURRENT.rules, MaxSkillGain("risk", is_projected=True))])
+def test_unchanged_rules_supersede_a_relaxation_that_timed_out(monkeypatch, rules):
     monkeypatch.setattr(profile_edits, "get_receipt", Mock())
     client = Mock(get_profile=lambda _: CURRENT)
     client.edit_profile.side_effect = [UnavailableError("timeout"), Mock()]
     with pytest.raises(UnavailableError):
-        apply_draft(client, ProfileDraft(member_id="clinic", base_version=2, rules=()), allow_removal=True)
+        apply_draft(client, ProfileDraft(member_id="clinic", base_version=2, rules=rules), allow_removal=True)
     apply_draft(client, ProfileDraft(member_id="clinic", base_version=2, rules=CURRENT.rules))
     assert client.edit_profile.call_args_list == [
-        call("clinic", 2, (), uses_ticket=True, allows_signing=True),
+        call("clinic", 2, rules, uses_ticket=True, allows_signing=True),
         call("clinic", 1, CURRENT.rules, uses_ticket=True, allows_signing=False),
     ]
 

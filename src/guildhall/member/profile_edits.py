@@ -107,15 +107,16 @@ def apply_draft(client: Client, draft: ProfileDraft, *, allow_removal: bool = Fa
         )
     version = current.version
     if draft.rules != current.rules:
+        is_relaxed = bool(removed_rules or list_new_projections(current.rules, draft.rules))
         version = client.edit_profile(
             draft.member_id,
             draft.base_version,
             draft.rules,
-            uses_ticket=bool(removed_rules),
-            allows_signing=bool(removed_rules or list_new_projections(current.rules, draft.rules)),
+            uses_ticket=is_relaxed,
+            allows_signing=is_relaxed,
         ).version
     elif current.rules:
-        # This creates no version, but it supersedes a removal of rules that timed out and is still pending.
+        # This creates no version, but it supersedes a relaxation that timed out and is still pending.
         client.edit_profile(draft.member_id, version - 1, draft.rules, uses_ticket=True, allows_signing=False)
         if (latest_version := client.get_profile(draft.member_id).version) != version:
             raise ConflictError(
