@@ -9,7 +9,14 @@ from experiments.agents import Agent
 from guildhall.accounting.control.events import SkillRegistered
 from guildhall.accounting.control.state import ControlState, apply_events
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.accounting.profiles import MaxSkillLoss, Profile, Rules
+from guildhall.accounting.profiles import (
+    HELD_OUT_SUFFIX,
+    PROJECTION_SUFFIX,
+    MaxSkillLoss,
+    Profile,
+    Rules,
+    get_probe_skill,
+)
 from guildhall.accounting.records import compute_sha256, decode_record
 from guildhall.cluster.genesis import create_genesis
 from guildhall.cluster.spec import CooperativeSpec
@@ -18,6 +25,7 @@ from guildhall.data.batch import Batch, decode_batch, encode_batch
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.formats.weights import Checkpoint, decode_checkpoint
 from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.projection import split_probe
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 from guildhall.testing.workload.cooperative import create_cluster_spec
@@ -41,6 +49,15 @@ class Cooperative:
     validation: LossEvaluator
     skills: dict[str, LossEvaluator]
     agents: dict[str, Agent]
+
+    def get_probe(self, name: str) -> LossEvaluator:
+        """name is a skill's, with PROJECTION_SUFFIX or HELD_OUT_SUFFIX for a part of its probe."""
+        if name not in self.skills:
+            skill = get_probe_skill(name)
+            parts = split_probe(self.skills[skill].batch)
+            self.skills[skill + PROJECTION_SUFFIX] = LossEvaluator(self.model, parts.projection)
+            self.skills[skill + HELD_OUT_SUFFIX] = LossEvaluator(self.model, parts.held_out)
+        return self.skills[name]
 
 
 def create_cooperative(spec: CooperativeSpec) -> Cooperative:

@@ -1,6 +1,7 @@
 """Drives the product's step functions without a cluster: quotas, visits, filters, entries and checkpoints."""
 
 import asyncio
+import functools
 import itertools
 import multiprocessing
 from collections.abc import Iterator, Mapping, Sequence
@@ -25,7 +26,7 @@ from guildhall.accounting.pay.discounts import (
     compute_norm_discounts,
     has_free_norm_discount,
 )
-from guildhall.accounting.profiles import Rule, get_skill_names
+from guildhall.accounting.profiles import HELD_OUT_SUFFIX, Rule, get_probe_names, get_probe_skill
 from guildhall.accounting.steps.noise_floor import count_floor_samples
 from guildhall.accounting.steps.schedule import compute_step_quotas, find_reason_without_visit
 from guildhall.accounting.steps.skill_totals import MemberTotals, SkillTotals, advance_skill_totals
@@ -42,6 +43,7 @@ from guildhall.learning.contribution import (
 from guildhall.learning.curvature import CURVATURE_DIRECTION_COUNT
 from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.inspection import SampleInspector
+from guildhall.learning.projection import DirectionBuilder, HeldOutBaseline, ProbeDirection
 from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import (
     run_visit,
@@ -56,7 +58,7 @@ from guildhall.learning.update import (
 )
 from guildhall.learning.vectors import compute_norm
 from guildhall.learning.verdict import Verdict
-from guildhall.scoring.rules import EvaluateRules
+from guildhall.scoring.rules import EvaluateRules, ReceiveDirection
 from guildhall.wire.step_messages import StartStep, StepKey
 from guildhall.worker.attempts import ConsentingAttempt
 from guildhall.worker.passes import ConsentingRequests
@@ -233,8 +235,8 @@ class Trainer:
             quotas=dict(zip(quotas, step_quotas.tolist(), strict=True)),
             discounts=dict(zip(quotas, discounts.tolist(), strict=True)),
             probe_results={
-                name: evaluate_probe(self._cooperative.skills[name], self.weights)
-                for name in get_skill_names(rules)
+                name: evaluate_probe(self._cooperative.get_probe(name), self.weights)
+                for name in get_probe_names(rules)
             },
             scoring=scoring,
             protected_ids=frozenset(self.protected_ids),
@@ -263,7 +265,9 @@ class ShardRunner:
         shard = create_shard(members, dict(enumerate(checkpoint.cursors.tolist())), plan.skill_totals)
         passes = create_passes(model)
         parent = ModelState(plan.weights, checkpoint.second_moment)
-        updates = ShardUpdates(worker_plan, parent, self._bind_rules(plan), passes)
+        updates = ShardUpdates(
+            worker_plan, parent, self._bind_rules(plan), passes, None, _bind_directions(plan)
+        )
         requests = ConsentingRequests(passes, worker_plan, plan.weights)
         context = VisitContext(plan.step, model, plan.weights, plan.scale)
         score_update = self.scorer.bind_step(plan.scoring, plan.weights)
@@ -326,9 +330,14 @@ class ShardRunner:
     def _bind_rules(self, plan: StepPlan) -> EvaluateRules:
         """Return a function that evaluates rules in this process instead of on scorers."""
         baselines = {
-            name: SkillBaseline(self.cooperative.skills[name], plan.weights, result)
+            name: SkillBaseline(self.cooperative.get_probe(name), plan.weights, result)
             for name, result in plan.probe_results.items()
         }
+
+        @functools.cache
+        def get_held_out(name: str) -> HeldOutBaseline:
+            evaluator = self.cooperative.get_probe(get_probe_skill(name) + HELD_OUT_SUFFIX)
+            return HeldOutBaseline(evaluator, plan.weights, plan.probe_results[name].head)
 
         async def evaluate_profile(
             update: Shared[Vector],
@@ -337,10 +346,24 @@ class ShardRunner:
             totals: MemberTotals,
         ) -> Verdict:
             return evaluate_rules(
-                update.value, rules, RuleContext(baselines.__getitem__, task_counts, totals)
+                update.value, rules, RuleContext(baselines.__getitem__, task_counts, totals, get_held_out)
             )
 
         return evaluate_profile
+
+
+def _bind_directions(plan: StepPlan) -> ReceiveDirection:
+    """A protected member's noise is added after its rules here, and so is not projected."""
+    directions: dict[str, ProbeDirection] = {}
+
+    async def receive_direction(name: str, builder: DirectionBuilder) -> ProbeDirection:
+        if name not in directions:
+            directions[name] = builder.create_direction(
+                plan.probe_results[name].gradient, has_own_labels=False
+            )
+        return directions[name]
+
+    return receive_direction
 
 
 def _create_message(plan: StepPlan) -> StartStep:
