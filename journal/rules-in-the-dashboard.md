@@ -19,6 +19,8 @@ The people who decide a member's rules rarely use a terminal, and the dashboard 
 `POST /probe-examples` runs the command's own `read_probe` on that, so `guildhall skill verify` accepts the original file. The column `answer` is sent only with the values that reject a row.
 
 A wrong division would upload a wrong column, so the page refuses what the command resolves by comparing dialects: a row of another length, a second header, a backslash before a quote or delimiter, and a quoted TSV cell with both a tab and a line break.
+That last rule first covered only tabs. In a CSV file without quoting, one text that began with a quote and a later one that ended with one then enclosed, and uploaded, all cells between them.
+A record is now also refused if each of its lines has as many cells as the header, or more.
 A seeded test writes 300 tables in four dialects, and each is either refused or read exactly. Parquet, Arrow, TMX, Label Studio exports, compressed files and CoNLL files with further columns are refused with advice,
 because the page cannot remove their other fields. A value within a column that is read, such as an extra key of a span, is uploaded with it.
 

@@ -150,6 +150,12 @@ def test_table_in_any_dialect_is_refused_or_uploaded_as_it_was_written(read_uplo
             "text,label,name\none,low,SECRET\nname,label,text\nSECRET,low,two\n",
             "Line 3 names columns",
         ),
+        ("a.csv", 'text,name,label\n"one,SECRET,low\ntwo",SECRET,low\n', "Line 2 begins a quoted cell"),
+        (
+            "a.csv",
+            'text;name;label\n"one;SECRET;low\n\na;b;SECRET;low\n24";SECRET;low',
+            "Line 2 begins a quoted",
+        ),
         ("a.csv", "text,label\nNULL,low\n", "Line 2 has no text"),
         ("a.csv", "text,label\n" + "one,low\n" * 4097, "more than 4,096 examples"),
         ("a.csv", f"text,label\n{'x' * MAX_LINE_LENGTH},low\n", "Line 2 has more than 32,768 characters"),
@@ -163,7 +169,23 @@ def test_table_in_any_dialect_is_refused_or_uploaded_as_it_was_written(read_uplo
     ids=lambda value: repr(value[:24]),
 )
 def test_malformed_or_oversized_file_is_refused_before_an_upload(read_upload, name, content, expected):
-    assert expected in read_upload(name, content)["error"]
+    assert expected in read_upload(name, content, MIXED_SPEC, has_own_labels=False)["error"]
+
+
+@pytest.mark.parametrize(("spec", "has_own_labels"), [(MIXED_SPEC, True), (TEXT_SPEC, False)])
+@pytest.mark.parametrize("name", ["a.txt", "a.conll"])
+def test_format_that_cannot_be_a_probe_is_not_uploaded(read_upload, name, spec, has_own_labels):
+    assert "needs a table" in read_upload(name, "one,SECRET,low\n", spec, has_own_labels)["error"]
+
+
+def test_table_without_quoting_never_uploads_an_ignored_cell(read_upload):
+    generator = random.Random(0)
+    for _ in range(200):
+        names, delimiter = generator.sample(["text", "label", "name"], 3), generator.choice(",;\t|")
+        texts = generator.choices(['"one', 'two"', "three", '"four"'], k=4)
+        rows = [{"text": text, "label": "low", "name": "SECRET"} for text in texts]
+        lines = [names, *([row[name] for name in names] for row in rows)]
+        assert "SECRET" not in str(read_upload("a.csv", "\n".join(map(delimiter.join, lines))))
 
 
 def test_servers_error_names_the_line_of_the_users_file(read_upload):

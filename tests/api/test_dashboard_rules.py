@@ -190,7 +190,7 @@ def test_trial_names_a_node_that_does_not_permit_it(cluster, page):
     expect(page.locator("#trial")).to_contain_text("Trial stopped")
 
 
-def test_projected_rule_is_signed_and_shows_its_leak(cluster, clients, page):
+def test_projected_rule_is_signed_and_shows_its_leak(cluster, clients, page, sent_texts):
     member_id, client = "member-000", clients["member-000"]
     sign_in(cluster, page, member_id)
     add_rule(page, "Keep training, but avoid teaching a skill", "skill", "sentiment")
@@ -198,8 +198,10 @@ def test_projected_rule_is_signed_and_shows_its_leak(cluster, clients, page):
     press_button(page, re.compile("^Apply$"))
     choose_file(page.get_by_label("Signing key file"), find_key_file(cluster, member_id))
     press_button(page, "Sign and apply")
+    expect(page.locator("#apply-status")).to_contain_text("Saved")
     wait_for_entry(cluster, member_id, lambda entry: entry.profile_version and entry.status == "applied")
     assert client.get_profile(member_id).rules == (MaxSkillGain("sentiment", is_projected=True),)
+    assert ["guildhall-ticket" in text for text in sent_texts if "signed_profile" in text] == [True]
     expect(page.locator("#profile")).to_contain_text("What still leaks")
     patch_response(page, "**/held-out-gains", lambda body: body["gains"].update(sentiment=12_345_678))
     expect(page.locator("#profile")).to_contain_text("lowered the model's error by 0.0123")

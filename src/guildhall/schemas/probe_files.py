@@ -16,6 +16,8 @@ class ProbeFormat(Struct, frozen=True, kw_only=True):
     Names are in lowercase. With folds_separators, a space or hyphen in a name stands for an underscore.
     """
 
+    # The values of ProbeFile.format that can hold such a probe.
+    formats: list[str]
     column_names: list[str]
     text_names: list[tuple[str, ...]]
     values_by_name: dict[str, tuple[str, ...]]

@@ -33,7 +33,13 @@ async def get_probe_format(context: RequestContext, has_own_labels: bool = False
 
 def describe_probe_format(spec: ModelSpec, has_own_labels: bool) -> ProbeFormat:
     schema = get_probe_schema(spec, has_own_labels)
+    is_readable = {
+        "jsonl": True,
+        "conll": "conll" in schema.formats,
+        "txt": spec.has_text_task and not has_own_labels,
+    }
     return ProbeFormat(
+        formats=[name for name in is_readable if is_readable[name]],
         column_names=[*COLUMN_NAMES, *schema.column_names, *QUALIFIER_NAMES],
         text_names=[*schema.text_names, ("text",)],
         values_by_name={} if "answer" in schema.column_names else {"answer": REJECTING_ANSWERS},

@@ -34,8 +34,11 @@ export async function readProbeFile(file, fileFormat) {
         `Extract a compressed file, and save a spreadsheet as "CSV UTF-8". ${COMMAND} also reads Parquet and TMX.`,
     );
   }
-  const text = await decodeFile(file);
   const readRows = READERS_BY_EXTENSION.get(extension);
+  if (!readRows && !fileFormat.formats.includes(extension === "txt" ? "txt" : "conll")) {
+    throw new InputError(`A .${extension} file cannot describe this skill. It needs a table with texts and labels.`);
+  }
+  const text = await decodeFile(file);
   const upload = readRows ? selectColumns(readRows(text, fileFormat), fileFormat) : readPlainText(text, extension);
   if (upload.content.trim() === "") throw new InputError("The file has no examples.");
   const longIndex = splitLines(upload.content).findIndex((line) => line.length > fileFormat.max_line_length);
@@ -149,11 +152,18 @@ function* readTable(text, fileFormat) {
   const records = splitRecords(text, delimiter);
   const header = records.next().value.values;
   const names = header.map(foldCase);
-  for (const { lineNumber, values } of records) {
+  for (const { lineNumber, values, source } of records) {
     if (values.every((value) => value.trim() === "") || values.join() === header.join()) continue;
     if (values.length !== header.length) {
       const counts = `${values.length} instead of ${header.length} cells`;
       throw new InputError(`Line ${lineNumber} has ${counts}. A text with the character between cells needs quotes.`);
+    }
+    // In a file without quoting, two texts with one quote each would enclose all cells between them.
+    const lines = splitLines(source).filter((line) => line.trim() !== "");
+    if (lines.length > 1 && lines.every((line) => line.split(delimiter).length >= header.length)) {
+      throw new InputError(
+        `Line ${lineNumber} begins a quoted cell whose lines could be rows. Put each text on one line.`,
+      );
     }
     if (values.filter((value) => value && names.includes(foldCase(value))).length > 1) {
       throw new InputError(`Line ${lineNumber} names columns again. Save each table in a file of its own.`);
@@ -171,7 +181,7 @@ function* splitRecords(text, delimiter) {
   // Other dialects escape with a backslash, and a TSV file without quoting can begin a text with a quote.
   const escapePattern = new RegExp(`\\\\$|\\\\"|\\\\${separator}`);
   const joinedRowsPattern = delimiter === "\t" ? /\t/ : /$^/;
-  let [position, lineNumber, record] = [0, 1, { lineNumber: 1, values: [] }];
+  let [position, lineNumber, record] = [0, 1, { lineNumber: 1, start: 0, values: [] }];
   while (position < text.length || record.values.length > 0) {
     const isQuoted = text[position] === '"';
     unquotedPattern.lastIndex = position;
@@ -189,8 +199,8 @@ function* splitRecords(text, delimiter) {
     position = end + terminator.length;
     lineNumber += breakCount;
     if (terminator === delimiter) continue;
-    yield record;
-    record = { lineNumber: ++lineNumber, values: [] };
+    yield { ...record, source: text.slice(record.start, position) };
+    record = { lineNumber: ++lineNumber, start: position, values: [] };
   }
 }
 

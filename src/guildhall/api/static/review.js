@@ -21,7 +21,8 @@ function openReview() {
   ];
   if (addedRules.length + removedRules.length === 0)
     throw new InputError("The draft has no changes. Add or remove a rule first.");
-  review = { draft, removesRules: removedRules.length > 0, context: null, statement: null };
+  const isRelaxation = removedRules.length > 0 || addedRules.some((rule) => rule.is_projected);
+  review = { draft, isRelaxation, context: null, statement: null };
   const sections = [
     ["You remove these rules", removedRules],
     ["You add these rules", addedRules],
@@ -55,8 +56,8 @@ async function applyDraft() {
   }
   let receipt;
   try {
-    // With a ticket, a removal that is delayed cannot override a later edit.
-    receipt = await sendJson("PUT", `/members/${memberId}/profile`, body, { usesTicket: current.removesRules });
+    // With a ticket, a relaxation that is delayed cannot override a later edit.
+    receipt = await sendJson("PUT", `/members/${memberId}/profile`, body, { usesTicket: current.isRelaxation });
   } catch (error) {
     if (error.status === 403 && current.statement === null) return prepareSignature(current, error);
     if (error.status === 409 && (await fetchJson(`/members/${memberId}/profile`)).version !== baseVersion) {
