@@ -14,7 +14,9 @@ from guildhall.accounting.profiles import (
     get_probe_name,
     get_probe_names,
     get_probe_skill,
+    get_total_name,
     list_projected_rules,
+    list_summed_rules,
 )
 from guildhall.accounting.steps.noise_floor import count_floor_samples
 from guildhall.accounting.steps.skill_totals import MemberTotals
@@ -210,6 +212,15 @@ class UpdateRecomputer:
         return evaluate_rules(
             update, rules, RuleContext(get_baseline, task_counts, skill_totals, get_held_out)
         )
+
+    def list_rounding_errors(
+        self, state: StepState, update: RecomputedUpdate, rules: Sequence[Rule]
+    ) -> list[float]:
+        """Return how much the elements on a rounding boundary can change each element of skill_gains."""
+        if not (differences := update.rounded_up - update.rounded_down).any():
+            return []
+        results = (self._get_result(state, get_total_name(rule)) for rule in list_summed_rules(rules))
+        return [float(np.abs(result.gradient * differences).sum()) for result in results]
 
     def compute_directional_error(self, state: StepState, update: Vector, probe_name: str) -> float:
         """Bound the error of a change that a protected node computed from a probe's 8-bit gradient."""

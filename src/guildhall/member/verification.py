@@ -123,7 +123,9 @@ def _check_update(
         )
         checks.append(create_check("noise", state.step.noise_sample_count >= floor, detail))
     if entry.skill_gains or verdict.skill_gains:
-        checks.append(_check_skill_gains(entry, verdict))
+        checks.append(
+            _check_skill_gains(entry, verdict, recomputer.list_rounding_errors(state, update, rules))
+        )
     return checks
 
 
@@ -136,10 +138,14 @@ def _recompute_verdict(entry: Entry, rules: Rules, evaluate_rules: Callable[[Rul
     return evaluate_rules(rules)
 
 
-def _check_skill_gains(entry: Entry, verdict: Verdict) -> Check:
+def _check_skill_gains(entry: Entry, verdict: Verdict, rounding_errors: Sequence[float]) -> Check:
     is_close = all(
-        _is_same_measurement(recorded / SCORE_UNITS_PER_LOSS, recomputed / SCORE_UNITS_PER_LOSS)
-        for recorded, recomputed in zip_longest(entry.skill_gains, verdict.skill_gains, fillvalue=0)
+        _is_same_measurement(
+            recorded / SCORE_UNITS_PER_LOSS, recomputed / SCORE_UNITS_PER_LOSS, MEASUREMENT_TOLERANCE + error
+        )
+        for recorded, recomputed, error in zip_longest(
+            entry.skill_gains, verdict.skill_gains, rounding_errors, fillvalue=0
+        )
     )
     detail = f"recorded skill_gains={list(entry.skill_gains)}; recomputed {list(verdict.skill_gains)}"
     return create_check("gains", is_close, detail)
