@@ -1,3 +1,4 @@
+import json
 import os
 import re
 import subprocess
@@ -5,7 +6,7 @@ import sys
 
 import pytest
 
-from experiments import pay_report, sampled_scoring, task_rules
+from experiments import pay_report, sampled_scoring, skill_without_task, task_rules
 from experiments.strategies import STRATEGIES
 from tests.support.docs import REPOSITORY_DIRECTORY
 
@@ -49,6 +50,13 @@ def test_sampling_report_shows_less_error_for_larger_subsets(run_directory, caps
     assert 0 < float(re.search(r"Another pool \| ([\d.]+)%", report)[1]) < 100
     errors = dict(re.findall(r"^\| (\d+) \|.*, ([\d.]+)%", report, re.MULTILINE))
     assert float(errors["64"]) < float(errors["16"]) < 5
+
+
+def test_projected_rule_on_a_skill_without_a_task_keeps_pay(capsys):
+    skill_without_task.run_experiment(1, 1, member_count=2, quota=128, probe_size=32, step_count=4)
+    initial, final = map(json.loads, capsys.readouterr().out.splitlines())
+    assert final["passed"] == 1 and final["pay"] > 0.1
+    assert final["other_accuracy"] > initial["other_accuracy"]
 
 
 def test_task_rules_report_has_the_pay_of_each_profile(capsys):
