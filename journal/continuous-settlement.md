@@ -169,6 +169,8 @@ value      = floor(length * novelty * min(value, max_rate_percent / 100 * (appli
 
 `length` is the member's [verified mean of tokens](token-pay.md), divided by `default_token_count` and rounded up to thousandths. Without one it is 1.
 With `member_tasks`, the bands of `median` and `deviation` cover only the members with the same value, or those with none. The formulas after `deviation` then use `max(median, min(m, m // 16))`, where `m` is `band(rate, 40)` of all members.
+If the pay rules name any member, each `rate` then gains `(typical - mean // length) * max(0, applied - effective) // applied` before `median` is taken. `mean` is the first term of `rate`, and `effective` is `divisor` without its lower bound of `applied`.
+`typical` is the band at 40, with `effective` as votes, of the task's rates with the divisor `max(1, effective)`. It is at least `min(m, m // 16)`.
 `divisor` scales down the differences of a member whose steps had larger scores than the whole month.
 In the band of `|rate - median|`, no member has more votes than a quarter of all others' together. The term `ignored` keeps a moderately negative rate from costing more,
 because a new member's scores are especially noisy after convergence. `novelty` finds no repeats in a member that supplies more than about a fifth of the samples.

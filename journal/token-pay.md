@@ -32,6 +32,9 @@ Nodes send nothing new, and a member's token shows only its own values. A settle
 
 A task's only member would set its own median, so a task's median counts as at least a sixteenth of the overall one. The largest ratio between honest kinds that we measured was 11.
 
+**What the first version got wrong.** The rule moves the rate of a member that missed the month's high-scoring steps toward the mean of all members, which is not typical of its task.
+An independent check found that two such joiners raised their task's median, so that its founder earned 28% per sample. The rate now moves toward that of its task, and all earn 100%.
+
 For deadlines, a visit's size is its samples times the relative length. A scheduled length counts for that at once.
 
 ## Results
@@ -50,9 +53,13 @@ One run of the example, with 400 steps, was settled under each set of rules. Cel
 The example now sets `member_tasks`. With only one clinic, one translator and the archives of that run, the first two earned 17 and 14% of an archive's amount by default, and 100% with tasks.
 MiniLM's translators were not run again.
 
+On a cluster with MiniLM, one tagger had 197 tokens per sample, recorded as 215, and three had 16. With quotas of 16, all four were applied in each of 40 steps, in one run.
+The first scored 1.2 times as much per sample as the others' mean, and earned 1.9 times as much. The audit reproduced that settlement, and `entry verify` passed. We did not repeat the earlier run without a length.
+
 ## What remains
 
 - Both values need the operator, and count only from the next month. A cooperative file sets them for the first.
 - Without tasks, a long sample earns less than its multiple while the model learns, because the norm limit counts samples.
 - After convergence, scores support any length, as they do any verified size.
+- A task's only member earned 72% for scores with a mean of 0, if their noise per step equalled the others' mean. Such noise hides a sixteenth of the median.
 - Most members of one task, acting together, set its median.

@@ -53,6 +53,20 @@ def test_verified_task_compares_a_member_only_with_that_tasks_members():
     assert compute_relative_pay(month, pay_rules=PayRules(member_tasks=tasks))[6:11] == [100, 100, 100, 60, 0]
 
 
+@pytest.mark.parametrize("task_scale", [0.11, 9])
+@pytest.mark.parametrize("joiner_count", [1, 3])
+def test_members_of_a_task_earn_alike_although_some_miss_the_first_steps(task_scale, joiner_count):
+    scales = np.array([1] * 10 + [task_scale] * 4)
+    joiners = range(14 - joiner_count, 14)
+    month = [
+        create_step(10**6 * np.exp(-step / 60) * scales, departed=joiners if step < 100 else ())
+        for step in range(300)
+    ]
+    rules = PayRules(member_tasks=dict.fromkeys(MEMBER_IDS[10:14], "tags"))
+    expected = [100] * (14 - joiner_count) + [67] * joiner_count
+    assert compute_relative_pay(month, pay_rules=rules) == pytest.approx(expected, abs=5)
+
+
 @pytest.mark.parametrize("offset", [0, -500], ids=["converged", "overfitted"])
 @pytest.mark.parametrize("first_quota", [10, 200], ids=["equal", "dominant"])
 def test_noise_does_not_separate_equal_members(offset, first_quota):

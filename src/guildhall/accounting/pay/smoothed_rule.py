@@ -26,7 +26,7 @@ NOISE_ERROR_COUNT = 3
 # Honest data on a rare task differs from the median rate by up to 1 / this of it.
 MIN_TOLERANCE_DIVISOR = 3
 # The members of a task are compared with at least 1 / this of the overall median, so that a task's only
-# member earns nothing for useless data. Honest kinds differed by up to a factor of 11.
+# member earns little for clearly useless data. Honest kinds differed by up to a factor of 11.
 MIN_TASK_RATE_DIVISOR = 16
 # Rates and relative norms are floored to multiples of its inverse.
 PRECISION = 10**15
@@ -107,10 +107,10 @@ def _value_month(
     mean_rate = PRECISION * totals.cooperative.score // sum(votes.values())
     mean_magnitude = sum(each.magnitude for each in members.values()) * PRECISION // sum(votes.values())
     # A member whose steps had larger scores than the month's has larger differences too, so these shrink.
-    divisors = {
-        key: max(each.applied, PRECISION * each.magnitude // max(1, mean_magnitude))
-        for key, each in members.items()
+    effective_counts = {
+        key: PRECISION * each.magnitude // max(1, mean_magnitude) for key, each in members.items()
     }
+    divisors = {key: max(each.applied, effective_counts[key]) for key, each in members.items()}
     rates = {key: mean_rate + PRECISION * each.excess_score // divisors[key] for key, each in members.items()}
     noises = {key: _estimate_noise(each, divisors[key]) for key, each in members.items()}
     length_factors = {
@@ -120,7 +120,28 @@ def _value_month(
     for key in length_factors.keys() & members.keys():
         rates[key] //= length_factors[key]
         noises[key] //= length_factors[key]
-    references = _compute_references(rates, noises, votes, verified_data)
+    overall_rate = _compute_band_mean(rates, votes)
+    min_rate, references = min(overall_rate, overall_rate // MIN_TASK_RATE_DIVISOR), {}
+    for task_votes in _group_by_task(votes, verified_data):
+        if verified_data:
+            # A member whose steps had small scores has nearly mean_rate, which is not typical of its task.
+            counts = {key: effective_counts[key] for key in task_votes}
+            full_rates = {
+                key: (mean_rate + PRECISION * members[key].excess_score // max(1, count))
+                // length_factors.get(key, 1)
+                for key, count in counts.items()
+            }
+            task_rate = max(min_rate, _compute_band_mean(full_rates, counts))
+            for key, vote in task_votes.items():
+                offset = task_rate - mean_rate // length_factors.get(key, 1)
+                rates[key] += offset * max(0, vote - counts[key]) // vote
+        task_rates, task_noises = ({key: each[key] for key in task_votes} for each in (rates, noises))
+        median_rate = _compute_band_mean(task_rates, task_votes)
+        deviation = max(
+            _compute_median_deviation(task_rates, median_rate, task_votes),
+            _compute_band_mean(task_noises, task_votes),
+        )
+        references.update(dict.fromkeys(task_votes, (max(median_rate, min_rate), deviation)))
     novelty_factors = _compute_novelty_factors(members, votes)
     values, limited_values = {}, {}
     for member_id, member in members.items():
@@ -155,28 +176,13 @@ def _value_month(
     )
 
 
-def _compute_references(
-    rates: Mapping[str, int],
-    noises: Mapping[str, int],
-    votes: Mapping[str, int],
-    verified_data: Mapping[str, VerifiedData],
-) -> dict[str, tuple[int, int]]:
-    """Return, for each member, the median rate and the deviation among the members with its verified task."""
-    overall_rate = _compute_band_mean(rates, votes)
-    min_rate = min(overall_rate, overall_rate // MIN_TASK_RATE_DIVISOR)
+def _group_by_task(
+    votes: Mapping[str, int], verified_data: Mapping[str, VerifiedData]
+) -> list[dict[str, int]]:
     groups: defaultdict[str, dict[str, int]] = defaultdict(dict)
     for member_id, vote in votes.items():
         groups[verified_data[member_id].task if member_id in verified_data else ""][member_id] = vote
-    references: dict[str, tuple[int, int]] = {}
-    for own_votes in groups.values():
-        own_rates, own_noises = ({key: values[key] for key in own_votes} for values in (rates, noises))
-        median_rate = _compute_band_mean(own_rates, own_votes)
-        deviation = max(
-            _compute_median_deviation(own_rates, median_rate, own_votes),
-            _compute_band_mean(own_noises, own_votes),
-        )
-        references |= dict.fromkeys(own_votes, (max(median_rate, min_rate), deviation))
-    return references
+    return list(groups.values())
 
 
 def _compute_median_deviation(rates: Mapping[str, int], median_rate: int, votes: Mapping[str, int]) -> int:

@@ -44,7 +44,10 @@ def compute_reference_weights(
 
     Only the adjustments of settlement are read, and only the token counts and tasks of pay_rules.
     """
-    tasks = (pay_rules.member_tasks or {}) if pay_rules else {}
+    # It is empty only if pay_rules name no member.
+    tasks: dict[str, str | None] = {}
+    if pay_rules:
+        tasks = {**dict.fromkeys(pay_rules.mean_token_counts or ()), **(pay_rules.member_tasks or {})}
     lengths = dict.fromkeys(member_ids, Fraction(1))
     if pay_rules and pay_rules.default_token_count:
         for key, count in (pay_rules.mean_token_counts or {}).items():
@@ -125,7 +128,7 @@ def _weigh_smoothly(
     months: Sequence[_Sums],
     max_rate_percent: int | None,
     lengths: Mapping[str, Fraction],
-    tasks: Mapping[str, str],
+    tasks: Mapping[str, str | None],
 ) -> dict[str, int]:
     months = [month for month in months if month.applied]
     values, enrollment, paid_enrollment = (dict[str, Fraction]() for _ in range(3))
@@ -151,7 +154,10 @@ def _weigh_smoothly(
 
 
 def _value_month(
-    month: _Sums, max_rate_percent: int | None, lengths: Mapping[str, Fraction], tasks: Mapping[str, str]
+    month: _Sums,
+    max_rate_percent: int | None,
+    lengths: Mapping[str, Fraction],
+    tasks: Mapping[str, str | None],
 ) -> dict[str, int]:
     applied = month.applied
     mean_rate = 10**15 * month.total["score"] // applied.total()
@@ -165,6 +171,17 @@ def _value_month(
     low_norm = _average_band(norms, applied, 10)
     values = {}
     overall_median = _average_band(rates, applied, 40)
+    min_rate = min(overall_median, overall_median // 16)
+    effective = {key: 10**15 * month.magnitude[key] // magnitude_rate for key in applied}
+    full_rates = {
+        key: (mean_rate + 10**15 * month.score[key] // (effective[key] or 1)) // lengths[key]
+        for key in applied
+    }
+    for task in {tasks.get(key) for key in applied} if tasks else ():
+        counts = {key: count for key, count in effective.items() if tasks.get(key) == task}
+        typical = max(min_rate, _average_band({key: full_rates[key] for key in counts}, counts, 40))
+        for key, count in counts.items():
+            rates[key] += (typical - mean_rate // lengths[key]) * max(0, applied[key] - count) // applied[key]
 
     @functools.cache
     def measure_task(task: str | None) -> tuple[int, int]:
@@ -173,7 +190,7 @@ def _value_month(
         votes = {key: min(Fraction(peers[key]), Fraction(peers.total() - peers[key], 4)) for key in peers}
         spread = _average_band({key: abs(rates[key] - median) for key in peers}, votes, 40)
         noise = _average_band({key: noises[key] for key in peers}, peers, 40)
-        return max(median, min(overall_median, overall_median // 16)), max(spread, noise)
+        return max(median, min_rate), max(spread, noise)
 
     for key in rates:
         median, common_deviation = measure_task(tasks.get(key))
