@@ -31,7 +31,7 @@ Milliseconds for a visit of 10 samples, and the error of its gradient relative t
 ### Lower precision
 
 The integer product scales each row and column to a norm at which no dot product can overflow 32 bits. It needs only AVX2, and is twice as fast as float32 with VNNI.
-**bfloat16 was not measured at speed,** because neither machine has AVX512-BF16 or AMX. Its error is ten times that of the integers.
+bfloat16 was [measured at speed only later](#after-the-changes-to-the-deadline), because neither machine has AVX512-BF16 or AMX. Its error is ten times that of the integers.
 
 **Both fail on verification.** A rounding inside the network is discontinuous. Inputs that differ by 1e-7 round differently in one element of 4,000, which changes the next layer's inputs by 1e-5,
 and after three products two implementations are as far apart as either is from float32. So the independent checker cannot repeat the visit. An error of 1e-3 then changes a tenth of a visit's 8-bit levels,
@@ -97,7 +97,36 @@ Release 0.4.0 and commit fbe31857 ran each workload once, for 45 s on 32 Zen 3 t
 | Healthy members below 95% of the steps | At least 2 | 1 | At least 2 | 1 |
 | Seconds that the cores waited for the host | 7 | 181 | 5 | 11 |
 
-**Neither workload is faster, and all four runs were invalid.** The CPU time is unchanged, and bounds a step at 3.3 s. A quarter of the cores or more are idle, and we did not trace why.
-In each run of fbe31857, one member missed one step, which a run of 20 steps would have allowed. Its cause is unknown. The second column is from a disturbed host.
+**Neither workload is faster, and all four runs were invalid.** The CPU time is unchanged, and bounds a step at 3.3 s. A quarter of the cores or more were idle.
+In each run of fbe31857, one member missed one step, which a run of 20 steps would have allowed. The second column is from a disturbed host.
 
 That commit ran the workers and scorers at [the agents' niceness](dispatch-order.md#the-kernels-scheduler). A step's draw then competes with 400 long visits, so a host with so few agents no longer does that. The workloads were not run again.
+
+## After the changes to the deadline
+
+The missed steps and much of the idle time came from [the deadline](step-deadline.md#long-visits). Each workload ran once more with its first three changes, for 65 s on 32 Zen 3 threads with traced processes.
+The cores waited 19 s for the host in both runs together. **Both runs were valid,** but had only 15 and 14 steps and skipped the recomputation. A protected run of 24 members passed that too.
+
+| | `minilm.toml` | `protected-minilm.toml` |
+| --- | --- | --- |
+| Steps per second, and the ratio to 0.4.0's earlier 0.24 | 0.231, **0.96** | 0.215, **0.90** |
+| Applied samples per step | 1,961 | 1,876 |
+| CPU seconds per step: agents, scorers, workers | 56, 55, 4.9 | 64, 30, 4.1 |
+| The scorers' rules, probes, draw, scores and held-out loss | 15.5, 14.2, 12.9, 6.1, 2.8 | 0, 13.5, 10.7, 0, 2.5 |
+| The nodes' checks of probes | | 5 |
+| Idle CPU seconds in the median step | 11 of 138 | 40 of 145 |
+| Step with no idle core, s; the target is 2.8 | 3.6 | 3.1 |
+| Read p99, ms | **1,438** | **981** |
+
+**The target of 1.5 times is missed, and the cores could not reach it even if none idled.** A visit spends 81% of its time in the products, and 0.4.0 does the same arithmetic.
+The consenting steps fell from 4.6 to 3.6 s within the run. The scorers' time fell too, from about 65 to 45 s, probably as each filled its own cache of frozen layers.
+In half of the protected steps, the last visit had waited for a [check of a probe](sampled-probe-checks.md#choice), and most of the others waited a second for a stopped node.
+
+Two later changes address those waits: checks in parts, and the deadline's fourth change. By the traces they save up to 0.3 s of a consenting step and 1 s of a protected one, which is not measured here.
+The long reads were not traced. Runs of 24 and 50 members on four cores had 44 and 89 ms.
+
+| Further design | Result |
+| --- | --- |
+| bfloat16 on Zen 4, whose instructions the earlier machines lacked | oneDNN multiplies at 144 GFLOP/s, against 64 in float32 and about 90 for our kernel. Visits would take 30% less, which is 13% of a step, and [could not be verified](#lower-precision). |
+| One cache of frozen layers per host | Calculated: about 5 of the probes' 14 s in the first 20 steps, and nothing after 100. Not built. |
+| The draw at idle priority, to fill the end of a step | Calculated: at most 8%, because jobs that are still unfinished then run twice. Not built. |
