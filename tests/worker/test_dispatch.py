@@ -29,21 +29,21 @@ def test_faster_members_yield_until_the_slowest_has_its_probes():
     assert take_actions(dispatcher, 0.0) == [
         (PrepareVisit, CABLE),
         (StartVisit, OTHER_CABLE),
-        (Wait, pytest.approx(0.1)),
+        (Wait, pytest.approx(0.3)),
     ]
     blocked.clear()
     dispatcher.handle_probe()
     assert take_actions(dispatcher, 0.02) == [(StartVisit, CABLE), (StartVisit, FIBER)]
 
 
-def test_slow_probe_delays_another_member_by_less_than_its_slack():
+def test_slow_probe_delays_another_member_by_at_most_its_slack():
     dispatcher = create_dispatcher([0.36, 0.36, 0.06], [CABLE])
     take_actions(dispatcher, 0.0)
     dispatcher.handle_probe()
-    assert take_actions(dispatcher, 0.1) == [(StartVisit, FIBER), (Wait, None)]
+    assert take_actions(dispatcher, 0.3) == [(StartVisit, FIBER), (Wait, None)]
 
 
-@pytest.mark.parametrize("round_trips", [[0.002, 0.001, 0.001], [math.inf, 0.1, 0.0], [0.3, math.inf, 0.3]])
+@pytest.mark.parametrize("round_trips", [[0.0015, 0.001, 0.001], [math.inf, 0.1, 0.0], [0.3, math.inf, 0.3]])
 def test_no_member_yields_without_a_known_slack(round_trips):
     assert take_actions(create_dispatcher(round_trips, [CABLE]), 0.0) == [
         (PrepareVisit, CABLE),

@@ -11,8 +11,6 @@ from typing import NamedTuple
 
 from guildhall.accounting.control.state import Member
 
-# A member yields to a slower one that lacks a probe, for this fraction of their round trips' difference.
-SLACK_FRACTION = 1 / 3
 # The resolution of the event loop's timers.
 MIN_WAIT_SECONDS = 0.001
 
@@ -69,7 +67,10 @@ class Dispatcher:
         return PrepareVisit(member)
 
     def _compute_yield_seconds(self, member: Member) -> float:
-        """An unknown round trip is infinite. It neither yields nor makes others yield."""
+        """member yields to a slower one that lacks a probe, for the difference of their round trips.
+
+        An unknown round trip is infinite. It neither yields nor makes others yield.
+        """
         round_trips = (self._round_trip_seconds[each.index] for each in self._prepared_members)
         slowest_seconds = next((seconds for seconds in round_trips if seconds < math.inf), 0.0)
-        return SLACK_FRACTION * (slowest_seconds - self._round_trip_seconds[member.index])
+        return slowest_seconds - self._round_trip_seconds[member.index]
