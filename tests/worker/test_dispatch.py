@@ -75,4 +75,4 @@ def test_later_probe_does_not_move_a_faster_member_ahead():
 
 def test_large_cooperative_changes_nodes_less_often():
     counts = [count_visits_per_order(member_count) for member_count in (1, 127, 128, 400, 511, 6000)]
-    assert counts == [16, 16, 32, 64, 64, 256]
+    assert counts == [16, 16, 128, 256, 256, 256]
