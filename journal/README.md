@@ -16,6 +16,7 @@ A last section named "The design in release 0.5.0" has the formulas and details 
 | [Automatic quotas](automatic-quotas.md) | Growing a small cooperative's batch to the noise floor |
 | [Stopped training](stopped-training.md) | Reporting members and tasks that no longer train, and what the losses cannot show |
 | [Task rules](task-rules.md) | Omitting a task, exact totals, and why a total alone stalled training |
+| [Trials](trials.md) | Measuring a draft outside the step, what a protected node discloses, and how far the estimates are off |
 | [Profile cost](profile-cost.md) | Fewer contributions for a member with many probe samples |
 | [Pay limits](pay-limits.md) | Discounts and the rate limit, their ablation, and what they cost honest members. **Partly superseded** by the [label test](label-test.md) and the [continuous settlement](continuous-settlement.md). |
 | [Strategies against the limits](strategies-against-the-limits.md) | Forged activations, collusion, reported digests, and what a lag costs |
@@ -52,6 +53,7 @@ A last section named "The design in release 0.5.0" has the formulas and details 
 | [Long ledger](long-ledger.md) | Statements and exports at a million steps |
 | [Service memory](service-memory.md) | Slowly filling caches, heap fragmentation and connection buffers |
 | [API requests](api-requests.md) | One linearizable read per request, and msgspec bodies |
+| [Webhooks](webhooks.md) | Events derived from the ledger's state, and an outbox that all API servers share |
 
 ## Fault tolerance and verification
 

@@ -74,6 +74,21 @@ Later runs with 8 members shared their cores with other work. They committed 0.3
 A run with five faults was valid, with 120 signed edits, 18 refused unsigned relaxations and no `profile_refused` entry. One agent logged a refusal. The likely cause is a request that the
 paused worker sent late for an aborted step; a second run did not reproduce it.
 
+### With 50 steps in flight
+
+Direct scoring on 1,024 samples with few scorers, and `min_steps_in_flight = 50`, fill the pipeline. Three runs of 90 s had 16 members, 10 edits per second, and five faults: a killed and a paused leader, a paused worker, a killed API server,
+and a killed replica that led etcd. They used four saturated cores of a machine with a load average of 40 to 65. Each reached 50 steps in flight and was valid, so the profile checks held, but **each missed the target of 100 ms**.
+
+| Seed | Median steps in flight | Edit p50, ms | Edit p99, ms | The same without faults and the 5 s after them | While etcd's leader was killed |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 47 | 29 | 227 | 208 | 513 |
+| 2 | 43 | 36 | 839 | 584 | 1,242 |
+| 3 | 38 | 31 | 957 | 348 | Not kept |
+
+The tail is long between the faults too, so these runs cannot separate the product from the machine. An edit must wait for etcd's election in any case.
+
+Through the Python client, with one step in flight, three rounds of 200 relaxations had medians of 33, 33 and 36 ms, and p99s of 49, 56 and 88 ms. Unsigned edits had 13 to 15 ms, and 26 to 42 ms.
+
 ## The design in release 0.5.0
 
 ### What your nodes enforce

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from guildhall.accounting.profiles import DenyAll, MaxUpdateNorm
+from guildhall.accounting.profiles import DenyAll, MaxTotalSkillGain, MaxUpdateNorm
 from guildhall.agent.service import AgentService
 from guildhall.agent.shares import ShareRunner
 from guildhall.agent.trials import TrialResponder
@@ -36,7 +36,7 @@ def create_runner(model, responder):
 
 
 @run_async
-async def test_node_measures_only_an_update_that_passed_and_only_once(model, monkeypatch):
+async def test_node_measures_only_an_update_that_passed_only_once_and_for_few_rules(model, monkeypatch):
     async def measure_in_process(_, query, update):
         return measure_update(model, query, update)
 
@@ -52,6 +52,8 @@ async def test_node_measures_only_an_update_that_passed_and_only_once(model, mon
     assert await responder.start_reply(request) == TrialReply(visit, TrialMeasurement(0, 0))
     assert await responder.start_reply(request) == skipped_reply
     assert isinstance(runner.run_request(create_request(model)), ShareReply)
+    excessive_query = TrialQuery(tuple(MaxTotalSkillGain(name) for name in "abcde"), {}, {}, 0)
+    assert await responder.start_reply(TrialRequest(visit, excessive_query)) == skipped_reply
 
 
 @run_async

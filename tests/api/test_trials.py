@@ -8,7 +8,7 @@ from guildhall.accounting.control import events
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm, Profile
 from guildhall.api.routes.trials import MAX_TRIAL_SECONDS
 from guildhall.api.trial_reports import compute_forgone_cents, create_report
-from guildhall.ledger.trials import Trial, change_trial
+from guildhall.ledger.trials import DraftScore, Trial, change_trial
 from guildhall.wire.trial_messages import TrialMeasurement
 from tests.api.test_delayed_writes import Write, create_api
 from tests.support.coroutines import run_async
@@ -29,7 +29,8 @@ def report_updates(updates, rules=RULES, settlement_rule="smoothed", rules_in_fo
     control = replace(MemoryLedger().control, skills=skills, settlement_rules={"2000-01": settlement_rule})
     trial = Trial("id", rules, 200, 0, 1)
     for measurement, score, kept_score in updates:
-        trial = trial.add_measurement(measurement, 10, score, kept_score)
+        draft = DraftScore(score, first_order_score=2 * score, removed_score=2 * (score - kept_score))
+        trial = trial.add_measurement(measurement, 10, score, draft)
     member = replace(control.members["alder"], profile=Profile(1, rules_in_force))
     return create_report(trial, SimpleNamespace(control=control, open_month="2027-01"), member, 0)
 
@@ -56,7 +57,7 @@ async def test_trial_changes_no_control_state_and_reports_its_cost_in_money():
     await api.ledger.commit_step({"alder": 10, "birch": 10})
     for each in VETOED, VETOED, PASSED, PASSED:
         await change_trial(
-            api.store, "alder", lambda trial, each=each: trial.add_measurement(each, 2, 5, 5), 0
+            api.store, "alder", lambda trial, each=each: trial.add_measurement(each, 2, 5, DraftScore(5)), 0
         )
 
     report = await call_api(api, "GET", query="?revenue_cents=600")

@@ -121,6 +121,8 @@ def test_ethics_officer_follows_the_documentation(cluster, tmp_path):
     preview = runner.run_section("Preview the cost")
     assert "Veto rate: " in preview
     assert "Forgone credit: " in preview
+    runner.replacements["--update-count 50"] = "--update-count 1"
+    assert "you would lose about" in runner.run_section("Try the draft")
 
     printed_receipt = runner.run_section("Apply the profile")
     refuse_unsafe_edits(runner, tmp_path)

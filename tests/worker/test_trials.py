@@ -53,7 +53,9 @@ class Worker:
             request, VISIT, self.member.nodes["node"], self.session, 0, 0, 0, row_count=ROW_COUNT
         )
         scores, baseline = asyncio.Future(), asyncio.Future()
-        scores.cancel() if is_aborted else scores.set_result({self.member.index: UpdateScore(SCORE, 0.0)})
+        scores.cancel() if is_aborted else scores.set_result(
+            {self.member.index: UpdateScore(SCORE, 0.0, 1000.0)}
+        )
         evaluation = Mock(value=SimpleNamespace(gradient=ones, half_difference_gradient=0 * ones))
         baseline.set_result(Mock(value=SimpleNamespace(evaluation=evaluation)))
         plan, parent = SimpleNamespace(control=self.control, step=0), Mock(value=Mock(second_moment=ones))
@@ -173,7 +175,7 @@ async def test_total_in_force_replaces_that_of_the_trial():
     assert (await worker.offer_step()).query.skill_totals == {"own": -70}
 
 
-@pytest.mark.parametrize(("is_in_force", "expected_credit"), [(False, SCORE * 3 // 4), (True, SCORE)])
+@pytest.mark.parametrize(("is_in_force", "expected_credit"), [(False, 750 - 400 * 9 // 16), (True, SCORE)])
 @run_async
 async def test_projection_off_own_labels_forgoes_the_encoders_part_once(is_in_force, expected_credit):
     worker, rule = Worker(), MaxSkillGain("own", is_projected=True)

@@ -7,7 +7,8 @@ import asyncio
 import logging
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.accounting.profiles import describe_rules
+from guildhall.accounting.profiles import describe_rules, list_summed_rules
+from guildhall.formats.entries import MAX_TOTAL_RULE_COUNT
 from guildhall.trials.measurement import AppliedUpdate
 from guildhall.trials.process import TrialProcess
 from guildhall.wire.agent_messages import TrialReply, TrialRequest, VisitKey
@@ -27,7 +28,9 @@ class TrialResponder:
         """Call this on arrival, before the next visit replaces the update."""
         update = self._updates.pop(request.visit, None)
         measurement = None
-        if update and not self._process.is_busy:
+        # Each of these rules discloses a number, so a trial may have no more of them than a profile.
+        is_bounded = len(list_summed_rules(request.query.rules)) <= MAX_TOTAL_RULE_COUNT
+        if update and is_bounded and not self._process.is_busy:
             rules = describe_rules(request.query.rules)
             logger.info("measuring step=%d for a trial of rules=%s", request.visit.identity.step, rules)
             measurement = self._process.start_measurement(request.query, update)

@@ -99,6 +99,11 @@ def _list_notes(trial: Trial, control: ControlState, member: Member, now: float)
         yield "No update has been evaluated yet. A trial advances only while your updates are being applied."
     if 0 < trial.evaluated_count < MIN_RELIABLE_UPDATE_COUNT:
         yield f"The estimate is rough, because it covers only {trial.evaluated_count} updates."
+    if trial.kept_sample_count and trial.kept_credit < 0:
+        yield (
+            "The updates that would pass have a negative net score, so the forgone credit can exceed what "
+            "you earned. Once the model has converged, pay follows samples more than scores."
+        )
     if trial.failed_count:
         yield f"{trial.failed_count} updates could not be evaluated. If that recurs, tell the operator."
     if list_dropped_rules(member.profile.rules, trial.rules):

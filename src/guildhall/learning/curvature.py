@@ -66,4 +66,5 @@ def stack_directions(evaluation: DrawEvaluation, curvature_directions: Sequence[
 def score_products(products: Floats) -> UpdateScore:
     """products are those of an update with the rows of stack_directions."""
     loss_change = float(products[0] + np.square(products[2:]).mean() / 2)
-    return UpdateScore(compute_score(0.0, loss_change), -float(products[1]) * SCORE_UNITS_PER_LOSS)
+    first_order_score, half_difference = (-float(each) * SCORE_UNITS_PER_LOSS for each in products[:2])
+    return UpdateScore(compute_score(0.0, loss_change), half_difference, first_order_score)

@@ -1,7 +1,7 @@
 """Each member's latest trial. It is stored in etcd beside the ledger, and no step, record or node pins it."""
 
 from collections.abc import Callable
-from typing import Self
+from typing import NamedTuple, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -16,6 +16,15 @@ from guildhall.wire.trial_messages import TrialMeasurement
 # Outside keys.PREFIX, because a trial belongs in no backup. Workers poll only the first prefix.
 RUNNING_PREFIX = "trials/1/running/"
 ENDED_PREFIX = "trials/1/ended/"
+
+
+class DraftScore(NamedTuple):
+    """An update's score under the draft, in score units, before any projection off a probe's gradient."""
+
+    score: int
+    # The same to first order, and the part of that which such a projection removes.
+    first_order_score: int = 0
+    removed_score: int = 0
 
 
 class Trial(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -37,9 +46,19 @@ class Trial(msgspec.Struct, frozen=True, omit_defaults=True):
     excluded_sample_count: int = 0
     earned_credit: int = 0
     squared_credit: float = 0.0
-    # Of the updates that pass, without their excluded samples and after their projection.
+    # Of the updates that pass. The first two omit excluded samples; see DraftScore for the credits.
     kept_sample_count: int = 0
-    kept_credit: int = 0
+    unprojected_credit: int = 0
+    first_order_credit: int = 0
+    removed_credit: int = 0
+
+    @property
+    def kept_credit(self) -> int:
+        """A projection removes as large a fraction of the curvature term as of the first-order term."""
+        if self.first_order_credit <= 0:
+            return self.unprojected_credit
+        removed_credit = min(self.removed_credit, self.first_order_credit)
+        return self.unprojected_credit - self.unprojected_credit * removed_credit // self.first_order_credit
 
     @property
     def is_completed(self) -> bool:
@@ -52,9 +71,8 @@ class Trial(msgspec.Struct, frozen=True, omit_defaults=True):
         return replace(self, failed_count=self.failed_count + 1)
 
     def add_measurement(
-        self, measurement: TrialMeasurement, row_count: int, score: int, kept_score: int
+        self, measurement: TrialMeasurement, row_count: int, score: int, draft: DraftScore
     ) -> Self:
-        """kept_score is what the projection leaves of score."""
         trial = replace(
             self,
             evaluated_count=self.evaluated_count + 1,
@@ -73,7 +91,9 @@ class Trial(msgspec.Struct, frozen=True, omit_defaults=True):
                 self.skill_totals, list_total_rules(self.rules), measurement.skill_gains
             ),
             kept_sample_count=self.kept_sample_count + kept_count,
-            kept_credit=self.kept_credit + kept_score * kept_count // row_count,
+            unprojected_credit=self.unprojected_credit + draft.score * kept_count // row_count,
+            first_order_credit=self.first_order_credit + draft.first_order_score,
+            removed_credit=self.removed_credit + draft.removed_score,
         )
 
 

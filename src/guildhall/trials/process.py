@@ -17,8 +17,9 @@ from guildhall.system.runtime import configure_process
 from guildhall.trials.measurement import AppliedUpdate, measure_update
 from guildhall.wire.trial_messages import TrialMeasurement, TrialQuery
 
-# Beside a busy process on its core, the child gets a tenth of the time.
-NICENESS = 10
+# Beside a busy process on its core, the child gets a tenth of the time until its first result, which follows
+# seconds of imports. After that it runs only on idle cores.
+START_NICENESS = 10
 # The child exits after this time without a measurement, which frees its copy of the model.
 IDLE_SECONDS = 120.0
 TIMEOUT_SECONDS = 1800.0
@@ -52,7 +53,7 @@ class TrialProcess:
                 # Unlike the event loop's subprocesses, this does not copy the page tables.
                 command = sys.executable, "-P", "-m", __name__
                 self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-                os.setpriority(os.PRIO_PROCESS, self._process.pid, os.nice(0) + NICENESS)
+                os.setpriority(os.PRIO_PROCESS, self._process.pid, os.nice(0) + START_NICENESS)
             async with asyncio.timeout(TIMEOUT_SECONDS):
                 job = self._thread.submit(_call_child, self._process, (self._spec, query, update))
                 return await asyncio.wrap_future(job)
@@ -98,6 +99,9 @@ def _serve_parent() -> None:
                 logger.warning("cannot measure a trial: %r", error)
                 measurement = None
             pickle.dump(measurement, results)
+            # Unlike any niceness, this yields the core as soon as a visit needs it. gVisor rejects it.
+            with contextlib.suppress(OSError):
+                os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
 
 if __name__ == "__main__":

@@ -13,7 +13,7 @@ from typing import NamedTuple, cast
 from msgspec.structs import replace
 
 from guildhall.accounting.control.state import ControlState, Member
-from guildhall.accounting.entries import Status
+from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Status
 from guildhall.accounting.profiles import Rules, get_skill_names, list_projected_rules, list_total_rules
 from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.config import Disclosure
@@ -24,13 +24,19 @@ from guildhall.formats.weights import Vector
 from guildhall.learning.exclusion import count_tasks
 from guildhall.learning.step_scoring import UpdateScore
 from guildhall.learning.update import compute_scale
+from guildhall.learning.vectors import compute_dot_product
 from guildhall.ledger.keyspace.transactions import TransactionStore
-from guildhall.ledger.trials import Trial, change_trial, read_running_trials
+from guildhall.ledger.trials import DraftScore, Trial, change_trial, read_running_trials
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.jobs import SharedBaseline
 from guildhall.system.task_set import TaskSet
 from guildhall.transport.connection import Connection
-from guildhall.trials.lost_score import StepGradient, compute_removed_score, estimate_encoder_fraction
+from guildhall.trials.lost_score import (
+    StepGradient,
+    compute_removed_score,
+    estimate_encoder_fraction,
+    remove_score_fraction,
+)
 from guildhall.trials.measurement import AppliedUpdate
 from guildhall.trials.process import TIMEOUT_SECONDS, TrialProcess
 from guildhall.wire.agent_messages import TrialReply, TrialRequest, VisitKey
@@ -212,7 +218,8 @@ class TrialRunner:
             await asyncio.wait([step.scores])
             if step.scores.cancelled() or step.scores.exception():
                 return
-            score, gradient = step.scores.result()[member.index].score, _copy_gradient(step)
+            score, gradient = step.scores.result()[member.index], _copy_gradient(step)
+            update = step.updates[member.index].value.copy() if member.index in step.updates else None
             # The step's updates would otherwise keep their shared memory.
             del step, attempt
             await asyncio.wait([result], timeout=TIMEOUT_SECONDS)
@@ -224,19 +231,21 @@ class TrialRunner:
             await self._change_trial(member, local, Trial.add_failure)
             return
 
-        def estimate_kept_score() -> int:
-            kept_score = score - compute_removed_score(
-                gradient, measurement.removed_sketch, query.sketch_seed
-            )
+        def estimate_score() -> DraftScore:
+            draft_score, first_order_score = score.score, score.first_order_score
+            if update is not None:
+                first_order_score = -SCORE_UNITS_PER_LOSS * compute_dot_product(gradient.gradient, update)
             if _omits_encoder(control, query.rules) and not _omits_encoder(control, member.profile.rules):
-                kept_score -= round(
-                    score * estimate_encoder_fraction(gradient, self._model.encoder_parameter_count)
+                fraction = estimate_encoder_fraction(gradient, self._model.encoder_parameter_count)
+                draft_score, first_order_score = remove_score_fraction(
+                    draft_score, first_order_score, fraction
                 )
-            return kept_score
+            removed_score = compute_removed_score(gradient, measurement.removed_sketch, query.sketch_seed)
+            return DraftScore(draft_score, round(first_order_score), removed_score)
 
-        kept_score = await asyncio.to_thread(estimate_kept_score)
+        draft = await asyncio.to_thread(estimate_score)
         await self._change_trial(
-            member, local, lambda trial: trial.add_measurement(measurement, row_count, score, kept_score)
+            member, local, lambda trial: trial.add_measurement(measurement, row_count, score.score, draft)
         )
 
     async def _change_trial(
