@@ -1,8 +1,15 @@
+import asyncio
 import math
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from guildhall.accounting.profiles import MaxSkillGain
+from guildhall.system.computation_runner import ComputationRunner
+from guildhall.worker.collection import GradientCollector
 from guildhall.worker.dispatch import Dispatcher, PrepareVisit, StartVisit, Wait
+from guildhall.worker.share_requests import ShareRequests
 from guildhall.worker.visits import count_visits_per_order
 from tests.support.worker import create_control
 
@@ -76,3 +83,27 @@ def test_later_probe_does_not_move_a_faster_member_ahead():
 def test_large_cooperative_changes_nodes_less_often():
     counts = [count_visits_per_order(member_count) for member_count in (1, 127, 128, 400, 511, 6000)]
     assert counts == [16, 16, 128, 256, 256, 256]
+
+
+def test_last_probe_starts_its_member_before_the_remaining_ones():
+    started = []
+
+    async def start_visits():
+        probe = asyncio.get_running_loop().create_future()
+        requests = ShareRequests.__new__(ShareRequests)
+        requests._receive_probe = lambda _: probe
+        cable = replace(CABLE, profile=replace(CABLE.profile, rules=(MaxSkillGain("risk", 0.0),)))
+
+        def prepare_visit(*_):
+            asyncio.get_running_loop().call_soon(probe.set_result, None)
+            return []
+
+        shard = Mock(
+            prepare_visit=prepare_visit, start_visit=lambda each, _: started.append(each.index) or []
+        )
+        collector = GradientCollector(shard, None, None, None, requests, ComputationRunner(), None, None)
+        plan = Mock(message=Mock(round_trip_seconds=dict.fromkeys(range(3), 0.0)))
+        await collector._start_visits(plan, [cable, OTHER_CABLE, FIBER])
+
+    asyncio.run(start_visits())
+    assert started.index(CABLE.index) < started.index(FIBER.index)

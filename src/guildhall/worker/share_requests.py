@@ -49,10 +49,6 @@ class ShareRequests:
         }
         return self._probes.values()
 
-    @property
-    def awaits_probes(self) -> bool:
-        return not all(probe.done() for probe in self._probes.values())
-
     def has_probes(self, member: Member) -> bool:
         return all(self._probes[skill].done() for skill in self._skills[member.index])
 
