@@ -71,6 +71,19 @@ Each fault lasted 8 s, and there was one run per commit. The figures are the gap
 In the first run, a false failure caused the next: a new epoch's messages stalled the leader and the coordinators for over a second. The second run had no such cascade. Its 5.5 s began in an epoch's first step, which has four times the timeout.
 No request of 139,185 failed, and the checks found no lost step, missed veto or wrong score. **Both runs were invalid,** because healthy, nearby members had a period: up to 44 in the first, and 5 in the second. That cause was not traced; a [later rule](periods.md#wrong-guesses) addresses the likely one.
 
+### The run after the fix of periods
+
+Commit 20ab42a2 had the same six faults in 270 s, on other machines. **The run was valid:** no nearby member had a period, none of 54,318 requests failed, and nine recomputed steps agreed.
+
+| Machine | Cut off: gap in s, read p99 in ms | Power loss |
+| --- | --- | --- |
+| The leader, with a replica | **4.5**, **735** | **3.5**, **492** |
+| The custodian | **3.5**, 249 | 1.6, 134 |
+| A compute host | 3.0, 163 | 2.4, 108 |
+
+It committed only 0.80 steps/s, with 23,747 samples each, and its five steps of warm-up took 76 s. In a sample of 10 s, the compute hosts were about two thirds idle.
+Four of them lost 32 to 42% of their time to the hypervisor, and the leader's and the custodian's machines about a third. This run has no trace, so it does not show whether that explains the drop from 1.07.
+
 ## The reference workload
 
 Three runs of 30 s alternated on one set of machines, and all were valid. Release 0.4.0 committed 5.1, 5.5 and 5.9 steps/s, and commit 3257e5fe 5.0, 7.9 and 4.9. **So the new visit gains nothing there, and the target of 18 is missed.**
