@@ -36,11 +36,12 @@ def model():
     return build_model(SPEC)
 
 
-def run_visit(model, is_precise=True):
+def run_visit(model, is_precise=True, loss_offset=0.0):
     """Return the request, and the node's reply."""
     evaluated, digests = {}, {}
     for skill, probe in PROBES.items():
         result = evaluate_probe(LossEvaluator(model, split_probe(probe).projection), model.initial_weights)
+        result = result._replace(sample_losses=result.sample_losses + loss_offset)
         evaluated[f"{skill}/projection"] = encoded = encode_probe(probe, result, 0, is_precise=is_precise)
         digests[skill] = compute_sha256(encoded.samples)
     request = replace(
@@ -80,6 +81,13 @@ def test_the_sum_of_the_shares_gains_on_no_probe_and_its_leakage_is_reported(mod
                 weights + update
             )
             assert gain == pytest.approx(expected * SCORE_UNITS_PER_LOSS, abs=2)
+
+
+def test_a_rejected_update_is_projected_again_with_larger_margins(model):
+    # Like negative curvature, a higher loss before the update adds to its measured gain. The limit is 1.
+    replies = [run_visit(model, loss_offset=offset)[1] for offset in (0, 1.0008, 2)]
+    assert [isinstance(reply, ShareReply) for reply in replies] == [True, True, False]
+    assert replies[0].margin_exponent == 0 < replies[1].margin_exponent <= replies[2].margin_exponent == 3
 
 
 def test_a_worker_cannot_count_projected_noise_toward_every_floor(model):

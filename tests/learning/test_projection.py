@@ -32,10 +32,13 @@ class Step:
     def compute_gradient(self, batch):
         return LossEvaluator(self.model, batch).compute_gradient_eagerly(self.weights)[1]
 
-    def create_update(self, probe_gradients=(), noise=None, has_own_labels=False):
+    def create_update(self, probe_gradients=(), noise=None, has_own_labels=False, margin_exponent=0):
         builder = DirectionBuilder(self.model, self.weights, self.scale)
         directions = [builder.create_direction(each, has_own_labels) for each in probe_gradients]
-        projection, update = Projection(directions) if directions else None, self.gradient.copy()
+        projection, update = (
+            Projection(directions, margin_exponent) if directions else None,
+            self.gradient.copy(),
+        )
         update_builder = UpdateBuilder(self.scale, POLICY, POLICY.learning_rate, BATCH_SIZE)
         create_update(update_builder, update, SAMPLE_COUNT, 0, noise, projection=projection)
         return update.astype(np.float64)
@@ -66,6 +69,15 @@ def test_the_checkers_reference_finds_the_same_update(step):
         plain, 0 * plain
     )
     assert np.linalg.norm(projected - expected) < 1e-6 * np.linalg.norm(plain)
+
+
+def test_a_raised_margin_quadruples_the_harm_but_cannot_enlarge_an_update(step):
+    gradient, other = step.probe_gradients[:2]
+    first, second = (step.create_update([gradient], margin_exponent=each) @ gradient for each in (0, 1))
+    assert second == pytest.approx(4 * first, rel=0.01)
+    # Only a long correction raises the losses of two nearly opposite gradients.
+    update = step.create_update([gradient, 0.02 * other - gradient], margin_exponent=3)
+    assert np.linalg.norm(update) < 1.07 * np.linalg.norm(step.create_update())
 
 
 def test_equal_vanishing_and_undefined_gradients_remove_only_one_direction(step):

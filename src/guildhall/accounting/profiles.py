@@ -16,6 +16,8 @@ PROJECTION_SUFFIX = "/projection"
 HELD_OUT_SUFFIX = "/held-out"
 # Leaves a held-out row even if half of the rows only fit a head.
 MIN_PROJECTED_SAMPLE_COUNT = 16
+# An update that a projected rule rejects is projected again with a larger margin, up to this many times.
+MAX_MARGIN_EXPONENT = 3
 Limit = Annotated[float, Meta(ge=0, le=1e12)]
 
 

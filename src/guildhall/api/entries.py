@@ -41,6 +41,7 @@ _PATH_COLUMNS = [
     "is_protected",
     "has_noise",
     "codec",
+    "margin_exponent",
 ]
 
 
@@ -111,6 +112,7 @@ def _describe_path(
     is_protected: int,
     has_noise: int,
     codec: int,
+    margin_exponent: int,
 ) -> tuple[Visit, ...]:
     if sample_count == 0:
         return ()
@@ -127,5 +129,6 @@ def _describe_path(
         is_protected=bool(is_protected),
         noise_nonce=noise_nonce.hex() if has_noise else None,
         codec=_CODEC_NAMES[codec],
+        margin_exponent=margin_exponent,
     )
     return (visit,)

@@ -76,7 +76,8 @@ ENTRY_DTYPE = np.dtype(
         # version of the request, whose exclude_task rules selected them.
         ("excluded_count", "<u2"),
         ("exclusion_version", "<u4"),
-        # For an applied entry: its gain under each max_total_skill_gain rule, in profile order.
+        # For an applied entry: its gain under each max_total_skill_gain rule, and on the held-out rows of
+        # each projected rule, in profile order.
         ("skill_gains", "<i8", (MAX_TOTAL_RULE_COUNT,)),
         # 1 if the entry was stored in version 1.
         ("is_migrated", "u1"),
@@ -102,6 +103,8 @@ ENTRY_DTYPE = np.dtype(
         ("codec", "u1"),
         # The samples of missed visits that the member may still supply after this step.
         ("backlog", "<u2"),
+        # Of the update's projection; see learning.projection.Projection.raise_margin.
+        ("margin_exponent", "u1"),
     ]
 )
 # Each version appended columns to those of the previous one.

@@ -9,12 +9,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from guildhall.accounting.entries import Status
+from guildhall.accounting.profiles import MAX_MARGIN_EXPONENT, Rule, list_projected_rules
 from guildhall.data.batch import FITTED_ROW, Batch
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import Float64Array
 from guildhall.learning.linear_heads import OwnLabelProbe
 from guildhall.learning.skill_baseline import MIN_NORM, ProbeEvaluator
 from guildhall.learning.vectors import compute_dot_product, compute_norm
+from guildhall.learning.verdict import Verdict
 from guildhall.models.flat import FlatModel
 
 # Recorded steps depend on these constants.
@@ -23,11 +26,15 @@ HELD_OUT_INTERVAL = 4
 # A projected update raises each probe's loss a little to first order. Relative to the product of its norm and
 # the gradient's, this part exceeds the errors of float32 and of a protected node's copy of the gradient.
 MIN_MARGIN = 2.0**-17
-# Times the update's root mean square, this part covers negative curvature. Without it, the rules veto most
-# updates once every member holds them. Its sum over a step does not depend on the number of members.
+# Times the update's root mean square, this part covers negative curvature. It suffices for most
+# updates, and its sum over a step does not depend on the number of members.
 CURVATURE_MARGIN = 2.0
 # The same for a probe with its own labels, on which only the noise of the encoder's parameters has an effect.
 ENCODER_CURVATURE_MARGIN = 0.5
+# Each call of Projection.raise_margin multiplies the margins by this.
+MARGIN_BASE = 4.0
+# The limit on the correction for the margins, relative to the update's norm.
+MAX_MARGIN_CORRECTION = 1 / 16
 # Bounds the correction if the gradients are linearly dependent.
 RIDGE = 1e-4
 
@@ -108,12 +115,24 @@ class DirectionBuilder:
 class Projection:
     """Projects off the gradients of all of a member's projected rules at once. It copies no vector."""
 
-    def __init__(self, directions: Sequence[ProbeDirection]) -> None:
+    def __init__(self, directions: Sequence[ProbeDirection], margin_exponent: int = 0) -> None:
+        self.margin_exponent = margin_exponent
         self.omitted_length = max((each.omitted_length for each in directions), default=0)
         self._directions = [each for each in directions if each.max_product]
         self._system = np.diag([RIDGE * each.max_product for each in self._directions])
         for index, direction in enumerate(self._directions):
             self._system[:, index] += self._multiply_gradients(direction.correction)
+
+    def raise_margin(self, verdict: Verdict, rules: Sequence[Rule]) -> bool:
+        """Return whether to build the update that got verdict again, with the larger margin that this sets.
+
+        No fixed margin covers every curvature, and a model whose updates are all vetoed would never change.
+        """
+        is_rejected = verdict.status == Status.VETOED and list_projected_rules([rules[verdict.rule_index]])
+        if not is_rejected or self.margin_exponent == MAX_MARGIN_EXPONENT:
+            return False
+        self.margin_exponent += 1
+        return True
 
     def remove_changes(self, update: Vector, norm: float) -> None:
         """Remove both the gains and the losses from update, which has norm and never exceeds it."""
@@ -134,7 +153,13 @@ class Projection:
                 )
             else:
                 margins[index] += CURVATURE_MARGIN * norm**2 / math.sqrt(len(total))
-        self._add_corrections(update, margins if noise is None else margins - self._multiply_gradients(noise))
+        correction = np.zeros_like(update)
+        self._add_corrections(correction, MARGIN_BASE**self.margin_exponent * margins)
+        if (correction_norm := compute_norm(correction)) > MAX_MARGIN_CORRECTION * norm:
+            correction *= np.float32(MAX_MARGIN_CORRECTION * norm / correction_norm)
+        update += correction
+        if noise is not None:
+            self._add_corrections(update, -self._multiply_gradients(noise))
 
     def has_margins(self, update: Vector) -> bool:
         """Return whether update, which was rounded after set_margins, still raises each probe's loss."""

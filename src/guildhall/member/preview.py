@@ -13,7 +13,6 @@ from guildhall.data.batch import Batch
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import ExpiredError
 from guildhall.formats.entries import Codec
-from guildhall.formats.weights import Vector
 from guildhall.learning.verdict import PASSED, Verdict
 from guildhall.member.profile_edits import validate_draft
 from guildhall.member.profile_file import ProfileDraft
@@ -101,8 +100,7 @@ def preview_draft(
         else:
             verdict = PASSED
             if len(batch):
-                update = _build_draft_update(recomputer, entry, state, batch, draft.rules)
-                verdict = recomputer.evaluate_rules(state, update, draft.rules, batch, totals)
+                verdict = _evaluate_draft(recomputer, entry, state, batch, draft.rules, totals)
             totals = advance_member_totals(totals, draft.rules, verdict.skill_gains)
             preview.record_verdict(entry, verdict, len(batch))
     preview.held_out_gains = {
@@ -111,17 +109,25 @@ def preview_draft(
     return preview
 
 
-def _build_draft_update(
-    recomputer: UpdateRecomputer, entry: Entry, state: StepState, batch: Batch, rules: Rules
-) -> Vector:
-    """Like a protected node, draw other noise until the rounding keeps the projection's margins."""
+def _evaluate_draft(
+    recomputer: UpdateRecomputer,
+    entry: Entry,
+    state: StepState,
+    batch: Batch,
+    rules: Rules,
+    totals: MemberTotals,
+) -> Verdict:
+    """A projection gets larger margins, and a protected node's other noise, as in a visit."""
     projection, noise_seed = recomputer.create_projection(state, rules), _choose_noise_seed(recomputer, entry)
-    for _ in range(MAX_NOISE_DRAW_COUNT):
-        update = recomputer.recompute_update(state, batch, noise_seed, projection).values
-        if not projection or state.codec != Codec.INT16_SHARES or projection.has_margins(update):
-            break
-        noise_seed = create_seed()
-    return update
+    while True:
+        for _ in range(MAX_NOISE_DRAW_COUNT):
+            update = recomputer.recompute_update(state, batch, noise_seed, projection).values
+            if not projection or state.codec != Codec.INT16_SHARES or projection.has_margins(update):
+                break
+            noise_seed = create_seed()
+        verdict = recomputer.evaluate_rules(state, update, rules, batch, totals)
+        if not (projection and projection.raise_margin(verdict, rules)):
+            return verdict
 
 
 def _choose_noise_seed(recomputer: UpdateRecomputer, entry: Entry) -> bytes | None:

@@ -128,7 +128,9 @@ class UpdateRecomputer:
             f"use the key that node_id={visit.node_id!r} had at that step"
         )
 
-    def create_projection(self, state: StepState, rules: Sequence[Rule]) -> Projection | None:
+    def create_projection(
+        self, state: StepState, rules: Sequence[Rule], margin_exponent: int = 0
+    ) -> Projection | None:
         if not (names := list(map(get_probe_name, list_projected_rules(rules)))):
             return None
         scale = compute_scale(state.inputs.policy, state.second_moment)
@@ -139,7 +141,8 @@ class UpdateRecomputer:
                     self._get_result(state, name).gradient, self._get_evaluator(name).batch.has_own_labels
                 )
                 for name in names
-            ]
+            ],
+            margin_exponent,
         )
 
     def recompute_update(

@@ -7,7 +7,7 @@ from itertools import zip_longest
 import numpy as np
 
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Status
-from guildhall.accounting.profiles import DenyAll, Rules, SkillRule, get_probe_name
+from guildhall.accounting.profiles import MAX_MARGIN_EXPONENT, DenyAll, Rules, SkillRule, get_probe_name
 from guildhall.accounting.steps.fingerprints import Fingerprinter
 from guildhall.accounting.steps.noise_floor import SAMPLE_WEIGHT, compute_noise_terms
 from guildhall.client import Client
@@ -89,7 +89,8 @@ def _check_update(
         noise_seed = recomputer.derive_noise_seed(entry)
     except NoiseKeyError as error:
         return [Check("noise", "failed", str(error))]
-    update = recomputer.recompute_update(state, batch, noise_seed, recomputer.create_projection(state, rules))
+    projection = recomputer.create_projection(state, rules, min(visit.margin_exponent, MAX_MARGIN_EXPONENT))
+    update = recomputer.recompute_update(state, batch, noise_seed, projection)
 
     def recompute_verdict(values: Vector) -> Verdict:
         totals = state.inputs.skill_totals

@@ -17,8 +17,8 @@ from guildhall.protection.noise_keys import create_noise_seed
 from guildhall.protection.projections import compute_rounding_level
 from guildhall.protection.sealing import SeedSealer, ShareSeeds
 from guildhall.protection.shares import create_share_context
-from guildhall.protection.updates import UpdateNoise, create_update
-from guildhall.wire.agent_messages import ShareReply, ShareRequest, VetoReply
+from guildhall.protection.updates import CreatedUpdate, UpdateNoise, create_update
+from guildhall.wire.agent_messages import NoiseSeed, ShareReply, ShareRequest, VetoReply
 from guildhall.wire.step_messages import StepKey
 
 # Rounding keeps each of a projection's up to four margins with a probability of at least a half.
@@ -53,19 +53,28 @@ class ShareSplitter:
         step = StepKey(request.visit.identity.epoch, request.visit.identity.step)
         # The rules decide on the rounded update with its noise, because that is the one that is applied. The
         # custodian adds the same noise to its share.
-        for _ in range(MAX_NOISE_DRAW_COUNT):
-            seed, update = create_noise_seed(self._noise_key), gradient.copy() if projection else gradient
-            floor_count = count_floor_samples(self._spec, row_count)
-            noise = UpdateNoise(seed.seed, step, request.member_index, floor_count)
-            arguments = builder, update, row_count, request.discount, noise
-            norms, units = create_update(*arguments, codec=Codec.INT16_SHARES, projection=projection)
-            # This depends only on the rounding errors, which the noise makes independent of the data.
-            if not projection or projection.has_margins(update):
+        floor_count = count_floor_samples(self._spec, row_count)
+
+        def draw_update() -> tuple[NoiseSeed, Vector, CreatedUpdate]:
+            for _ in range(MAX_NOISE_DRAW_COUNT):
+                seed, update = create_noise_seed(self._noise_key), gradient.copy() if projection else gradient
+                noise = UpdateNoise(seed.seed, step, request.member_index, floor_count)
+                arguments = builder, update, row_count, request.discount, noise
+                created = create_update(*arguments, codec=Codec.INT16_SHARES, projection=projection)
+                # This depends only on the rounding errors, which the noise makes independent of the data.
+                if not projection or projection.has_margins(update):
+                    break
+            return seed, update, created
+
+        while True:
+            seed, update, (norms, units) = draw_update()
+            verdict = evaluate_rules(update)
+            if not (projection and projection.raise_margin(verdict, request.profile.rules)):
                 break
-        verdict = evaluate_rules(update)
+        exponent = projection.margin_exponent if projection else 0
         if verdict.status != Status.APPLIED:
             measurement = verdict.measurement if verdict.status == Status.VETOED else None
-            return VetoReply(request.visit, row_count, seed.nonce, verdict.rule_index, measurement)
+            return VetoReply(request.visit, row_count, seed.nonce, verdict.rule_index, measurement, exponent)
         context = create_share_context(
             self._spec,
             request.learning_rate,
@@ -81,4 +90,6 @@ class ShareSplitter:
         seeds = ShareSeeds(create_seed(), seed.seed, compute_rounding_level(norm, len(units)))
         share = subtract_mask(units, expand_mask_bits(seeds.mask, len(units)))
         sealed_seed = sealer.seal_seed(seeds, step, context)
-        return ShareReply(request.visit, row_count, seed.nonce, verdict.skill_gains, share.data, sealed_seed)
+        return ShareReply(
+            request.visit, row_count, seed.nonce, verdict.skill_gains, share.data, sealed_seed, exponent
+        )

@@ -267,6 +267,8 @@ class Visit(Struct, frozen=True, kw_only=True, gc=False):
     # How the tensors were rounded: float32 (not at all, or as 32-bit shares), int8_split, int8_local or
     # int16_shares.
     codec: str = "float32"
+    # How often a projected rule rejected the update, each time quadrupling the margin of its projection.
+    margin_exponent: int = 0
 
 
 class Entry(Struct, frozen=True, kw_only=True, gc=False):

@@ -65,16 +65,22 @@ def measure_update(model: FlatModel, query: TrialQuery, update: AppliedUpdate) -
         evaluator, result = evaluate_named_probe(name)
         return SkillBaseline(evaluator, update.weights, result)
 
-    values, removed_sketch = update.values, b""
+    context, removed_sketch = RuleContext(get_baseline, kept_counts, query.skill_totals), b""
     if probes := [evaluate_named_probe(get_probe_name(rule)) for rule in list_projected_rules(query.rules)]:
         builder = DirectionBuilder(model, update.weights, compute_scale(update.policy, update.second_moment))
         directions = [
             builder.create_direction(result.gradient, evaluator.batch.has_own_labels)
             for evaluator, result in probes
         ]
-        values, removed = _project_update(Projection(directions), values)
+        projection = Projection(directions)
+        while True:
+            values, removed = _project_update(projection, update.values)
+            verdict = evaluate_rules(values, query.rules, context)
+            if not projection.raise_margin(verdict, query.rules):
+                break
         removed_sketch = sketch_vector(removed, query.sketch_seed).astype(np.float32).tobytes()
-    verdict = evaluate_rules(values, query.rules, RuleContext(get_baseline, kept_counts, query.skill_totals))
+    else:
+        verdict = evaluate_rules(update.values, query.rules, context)
     if verdict.status != Status.APPLIED:
         return TrialMeasurement(verdict.rule_index, excluded_count)
     return TrialMeasurement(None, excluded_count, verdict.skill_gains, removed_sketch)

@@ -16,7 +16,7 @@ from msgspec import Meta, Struct
 from guildhall.accounting.control.enforced_profiles import ClaimedProfile
 from guildhall.accounting.control.events import SampleCount
 from guildhall.accounting.manifest import ReferenceOutput, VisitCodec
-from guildhall.accounting.profiles import MAX_RULE_COUNT
+from guildhall.accounting.profiles import MAX_MARGIN_EXPONENT, MAX_RULE_COUNT
 from guildhall.config import Disclosure, Endpoint, MemberCount, Region
 from guildhall.formats.entries import NOISE_NONCE_BYTES
 from guildhall.wire.model_messages import ModelDigest, ModelUpdate, ProbeGradient
@@ -38,6 +38,7 @@ NoiseNonce = Annotated[bytes, Meta(min_length=NOISE_NONCE_BYTES, max_length=NOIS
 # The ranges of the entry columns measurement and skill_gains.
 Measurement = Annotated[float, Meta(ge=-3e38, le=3e38)]
 SkillGain = Annotated[int, Meta(ge=-(1 << 63), le=(1 << 63) - 1)]
+MarginExponent = Annotated[int, Meta(ge=0, le=MAX_MARGIN_EXPONENT)]
 
 
 class VisitIdentity(Struct, frozen=True, array_like=True):
@@ -158,6 +159,7 @@ class ShareReply(ProtectedReply, frozen=True):
     share: memoryview
     # The seeds of the mask and the noise, for the custodian process with the request's session_key.
     sealed_seed: SealedSeed
+    margin_exponent: MarginExponent = 0
 
 
 class VetoReply(ProtectedReply, frozen=True):
@@ -165,6 +167,7 @@ class VetoReply(ProtectedReply, frozen=True):
 
     rule_index: Annotated[int, Meta(ge=0)]
     measurement: Measurement | None
+    margin_exponent: MarginExponent = 0
 
 
 class VisitFailed(Message, frozen=True):

@@ -14,6 +14,7 @@ Vector64 = NDArray[np.float64]
 MIN_MARGIN = 2.0**-17
 CURVATURE_MARGIN = 2
 ENCODER_CURVATURE_MARGIN = 0.5
+MAX_MARGIN_CORRECTION = 0.0625
 RIDGE = 1e-4
 MIN_GRADIENT_NORM = 1e-15
 # By member index, the skills of its projected rules. A member without any may be missing.
@@ -85,7 +86,7 @@ class ReferenceProjection:
                 corrections -= np.outer(corrections @ axis, axis) / (axis @ axis)
         self._corrections = np.linalg.solve(corrections @ corrections.T + ridge, corrections) * factors
 
-    def project_update(self, update: Vector64, noise: Vector64) -> Vector64:
+    def project_update(self, update: Vector64, noise: Vector64, margin_exponent: int = 0) -> Vector64:
         """Return what replaces update, before noise is added and the sum is rounded."""
         projected = update - (self._gradients @ update) @ self._corrections
         projected -= (self._gradients @ projected) @ self._corrections
@@ -96,8 +97,11 @@ class ReferenceProjection:
             ENCODER_CURVATURE_MARGIN * _measure_curvature(total[~self.mask]),
             CURVATURE_MARGIN * _measure_curvature(total),
         )
-        changes = margins + MIN_MARGIN * np.linalg.norm(total) - self._gradients @ noise
-        return np.asarray(projected + changes @ self._corrections)
+        correction = 4.0**margin_exponent * (margins + MIN_MARGIN * np.linalg.norm(total)) @ self._corrections
+        correction *= min(
+            1, MAX_MARGIN_CORRECTION * np.linalg.norm(total) / (np.linalg.norm(correction) or 1)
+        )
+        return np.asarray(projected + correction - (self._gradients @ noise) @ self._corrections)
 
 
 def _measure_curvature(values: Vector64) -> float:

@@ -262,7 +262,7 @@ class StepReplay:
             ]
             deviations = np.sqrt(self._second_moment) + self._policy.epsilon
             projection = ReferenceProjection(probes, self._weights, deviations, model.PARAMETER_SHAPES)
-            update = projection.project_update(update, noise)
+            update = projection.project_update(update, noise, int(entry["margin_exponent"]))
         return (
             list_share_roundings(record, entry, update, noise) if entry["is_protected"] else [update + noise]
         )
