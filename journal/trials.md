@@ -57,6 +57,7 @@ The child keeps niceness 10 until its first result, so that its imports finish o
 
 With a probe of 256 samples, the first result arrived after about 4 s, and the 50th after 18 s. Starting a trial took a median of 55 ms through the Python client, and reading its report 55 ms, or 59 ms over plain HTTP.
 `trial start` and `trial show` took 1.3 and 1.1 s. Eight trials completed without a failed measurement while a worker, the leader and an agent were killed. Two of their members' entries then verified, and the audit passed.
+With MiniLM and a projected rule on 256 examples with their own labels, a measurement took 15 to 70 s on cores that tests kept busy, and the child had 1 GB. Its estimates were not compared with a holder's cost.
 
 ## The design in release 0.5.0
 
