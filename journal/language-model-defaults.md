@@ -62,7 +62,10 @@ These are clusters on 4 cores of an overloaded machine, with one seed, measured 
 | All new defaults | 77 | 119.5 | **7%** | 2.7 |
 | | 90 | 119.8 | **7%** | 3.1 |
 | | 122 | 113.6 | 2% | **4.0** |
+| DistilBERT, PEFT in 1,799 s, from the earlier measurement | | 14.7 | | |
+| All new defaults | 144 | 17.6 | **20%** | 2.0 |
 
+**Both still miss the target.** We stopped DistilBERT at 2.4 times PEFT's time for lack of cores. Its held-out loss was still falling, from 0.905 at step 144 to 0.890 at step 176, which we did not evaluate.
 The nodes took 35% of Pythia's time. Its draws took 23%, because they run in float64, and the replicas 13%, mostly while idle.
 
 ## Pythia's float32 gradient

@@ -90,6 +90,16 @@ One run each with the hashing tokenizer, `sequence_length = 256` and rows of abo
 
 Entities and pairs index at 2 to 4 MB per CPU second, a tenth of the rate of classification rows of that length. CoNLL, TMX and JSON arrays are also split, and the last two parsed, by the one process that reads the file.
 
+After the rules for ambiguous files, we repeated this for five kinds with 1,000 and 10,000 rows of about 250 tokens, once each on an overloaded machine. The peak includes about 240 MB of imports.
+
+| Kind | Size, MB | CPU seconds | Peak memory, MB |
+| --- | --- | --- | --- |
+| Tagging | 2.1, 21 | 1.4, 11.0 | 265, 278 |
+| Multi-label | 1.5, 15 | 0.1, 0.7 | 241, 248 |
+| Scores | 1.5, 15 | 0.2, 2.3 | 242, 249 |
+| Embeddings | 3.0, 30 | 0.7, 5.5 | 250, 258 |
+| Language model | 1.5, 15 | 0.2, 0.9 | 250, 255 |
+
 ## Public data
 
 These were read without an invalid row. CoNLL and `tokens` gave one digest, as did TSV and JSON Lines.
@@ -118,7 +128,7 @@ No real export of spans from Label Studio was available, so those tests follow i
 | The second, three runs | 120 | 97 to 100 | 0 | 4 to 5 |
 | The final one, three runs | 120 | 100 | 0 to 3 | 0 to 3 |
 
-The archives are at `max_rate_percent`, so that limit, and not the weights of the losses, keeps the kinds within 25% of each other. The first two rows have the default `max_quota`, and the others 64.
+The archives were at `max_rate_percent`, so that limit kept the kinds within 25% of each other. The example now has [verified tasks](token-pay.md#results) instead. The first two rows have the default `max_quota`, and the others 64.
 
 ## The design in release 0.5.0
 
