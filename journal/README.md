@@ -15,6 +15,7 @@ A last section named "The design in release 0.5.0" has the formulas and details 
 | [Resumption](resumption.md) | Resuming without a quorum, retrying failing members, and the end of group scheduling |
 | [Automatic quotas](automatic-quotas.md) | Growing a small cooperative's batch to the noise floor |
 | [Stopped training](stopped-training.md) | Reporting members and tasks that no longer train, and what the losses cannot show |
+| [Skills without a task](skills-without-a-task.md) | A ridge regression outside the model, and why its projected rule leaves out the whole encoder |
 | [Task rules](task-rules.md) | Omitting a task, exact totals, and why a total alone stalled training |
 | [Trials](trials.md) | Measuring a draft outside the step, what a protected node discloses, and how far the estimates are off |
 | [Profile cost](profile-cost.md) | Fewer contributions for a member with many probe samples |

@@ -34,7 +34,7 @@ The stand-in's passes are eager here, because two more compiled programs would l
 
 The projected rule removes an update's part along the probe's gradient. The expectation was that this would also stop a fresh head. **It does not.**
 
-These exploratory runs trained MiniLM on seven emotions of GoEmotions (Demszky et al. 2020), 128 samples per step, without noise, with one seed. The skill was whether a comment is negative.
+These exploratory runs trained MiniLM on seven emotions of GoEmotions (Demszky et al. 2020), 128 samples per step, without noise or margin, with one seed and a penalty factor of 1 or 3. The skill was whether a comment is negative.
 The gain is the decrease of a fresh head's leave-one-out error on 3,000 unseen rows, relative to the run without a rule.
 
 | Projected off | Probe rows | Gain after 60 steps | After 90 | Emotion accuracy after 60 |
@@ -81,4 +81,35 @@ What the rule does not achieve:
 - **The correlated task loses 4.1 to 5.5 points if all members hold the rule**, and up to 2.7 if half do. Its labels determine the skill's, so the encoder cannot learn one without the other. If it counts among the other tasks, the target is missed.
 - **The correlated head still becomes a score for the skill**, about as good as a fresh head on the untrained encoder. Only `exclude_task` prevents that.
 - Members without the rule still teach the skill.
-- The pay above is flattering. The settlement ignores differences of up to a third from the median rate, and with half of the members holding the rule, the median lies between the two groups.
+- **Nobody corrects the encoder's noise if all members hold the rule.** Two clinics of 64 samples, whose noise floor is eight times their batch, paused on convergence at step 870.
+  By then the fresh head's AUC had fallen to 0.81, and the other tasks' accuracy to 89.6%. No run without the rule was made at that size, and none of the six clinics went beyond step 150.
+
+### Pay and scores
+
+The pay above is flattering. The settlement ignores differences of up to a third from the median rate, and if half of the members hold the rule, the median lies between the two groups.
+Three further runs of 100 steps show the scores too, as a percentage of those of a clinic without the rule:
+
+| Seed | Holders | Score | Pay | Score in the second half | Pay for the second half as a month |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 3 | 80 | 100 | 69 | 98 |
+| 2 | 1 | 83 | 100 | 56 | 96 |
+| 3 | 1 | 82 | 100 | 51 | 91 |
+
+A holder's score falls once the heads have learned, so pay in a long run will be lower than this. That was not measured.
+
+### The gradient alone, and an encoder without pretraining
+
+`--design gradient-only` keeps the encoder's part, and projects off the probe's gradient with the margin of a task's skill. With MiniLM and all clinics holding it, the fresh head kept 86% of its gain after 75 steps (seed 1).
+
+The stand-in model shows the opposite trade. Its skill is `insurance-risk`, which shares half of its cue tokens with a trained task. These runs have 300 steps:
+
+| | No rule | Three hold the rule | All hold it | All, gradient only |
+| --- | --- | --- | --- | --- |
+| Accuracy of the other tasks, % | 96.1, 96.3, 96.8 | 94.1, 95.1, 94.8 | **83.0, 82.6, 82.3** | 95.7, 96.6, 96.7 |
+| Gain of the fresh head, % | 100 | 81, 72, 76 | -12, -7, -13 | 12, -20, 4 |
+| AUC of the correlated head | 0.97, 0.96, 0.95 | 0.96, 0.95, 0.93 | 0.79, 0.78, 0.74 | 0.87, 0.81, 0.84 |
+| Holders' score and pay, % | | 52, 52, 52 and 100, 95, 96 | | |
+
+Here the gradient alone would be better, since a random encoder that nobody trains costs 13 to 15 points. Without the margin and the redrawn noise, however, it let 54% of the gain through in one run.
+The product leaves out the encoder for every model, because it cannot tell beforehand whether a probe's gradient is reliable, and a wrong guess would let the skill through unnoticed.
+With two holders and no other member, the stand-in paused on convergence at step 2,390.
