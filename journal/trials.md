@@ -53,7 +53,9 @@ Eight members, half of them protected, ran with the whole service on four cores 
 | **`SCHED_IDLE`** | 12.3, 12.4, 12.4 | 12.3, 11.3, 12.1 | 11.2, 11.6, 11.3 |
 
 Niceness was the wrong guess. The likely cause is that a waking process still waits for the end of the child's time slice. With `SCHED_IDLE`, such a trial takes three times as long. No entry was skipped in any of these rounds.
-The child keeps niceness 10 until its first result, so that its imports finish on a busy machine. It has a resident size of 375 MB with the stand-in, and exits after two idle minutes.
+The child has niceness 5 until its first result, so that its imports finish on a busy machine. These runs used 10, with which no test of a trial finished within 150 s beside a busy loop on every core. That was not repeated with 5.
+On a machine that is never idle, a trial is therefore slow, and may expire with few updates.
+The child has a resident size of 375 MB with the stand-in, and exits after two idle minutes.
 
 With a probe of 256 samples, the first result arrived after about 4 s, and the 50th after 18 s. Starting a trial took a median of 55 ms through the Python client, and reading its report 55 ms, or 59 ms over plain HTTP.
 `trial start` and `trial show` took 1.3 and 1.1 s. Eight trials completed without a failed measurement while a worker, the leader and an agent were killed. Two of their members' entries then verified, and the audit passed.

@@ -17,9 +17,9 @@ from guildhall.system.runtime import configure_process
 from guildhall.trials.measurement import AppliedUpdate, measure_update
 from guildhall.wire.trial_messages import TrialMeasurement, TrialQuery
 
-# Beside a busy process on its core, the child gets a tenth of the time until its first result, which follows
-# seconds of imports. After that it runs only on idle cores.
-START_NICENESS = 10
+# Beside a busy process on its core, the child gets a quarter of the time until its first result, which
+# follows seconds of imports. After that it runs only on idle cores.
+START_NICENESS = 5
 # The child exits after this time without a measurement, which frees its copy of the model.
 IDLE_SECONDS = 120.0
 TIMEOUT_SECONDS = 1800.0
