@@ -18,6 +18,7 @@ A last section named "The design in release 0.5.0" has the formulas and details 
 | [Skills without a task](skills-without-a-task.md) | A ridge regression outside the model, and why its projected rule leaves out the whole encoder |
 | [Task rules](task-rules.md) | Omitting a task, exact totals, and why a total alone stalled training |
 | [Trials](trials.md) | Measuring a draft outside the step, what a protected node discloses, and how far the estimates are off |
+| [Projected rules](projection.md) | Removing a skill's direction from an update, its noise and rounding, the margin that deadlocked, and what still leaks |
 | [Profile cost](profile-cost.md) | Fewer contributions for a member with many probe samples |
 | [Pay limits](pay-limits.md) | Discounts and the rate limit, their ablation, and what they cost honest members. **Partly superseded** by the [label test](label-test.md) and the [continuous settlement](continuous-settlement.md). |
 | [Strategies against the limits](strategies-against-the-limits.md) | Forged activations, collusion, reported digests, and what a lag costs |

@@ -141,6 +141,7 @@ The update of a node with `protected` or `operator` is hidden by [Gaussian noise
 1. The update includes its own noise, whose variance is proportional to its samples. Your rules, the fingerprint and the score see the update with that noise.
 2. Its **floor** is the noise of eight times its samples, and at least that of the samples in the table below.
 3. If the step's updates together have less noise than the highest of their floors, **supplementary noise** makes up the difference. It belongs to no member and earns nothing.
+   [Projected noise](projection.md#the-design-in-release-050) counts only for the updates with the same projection.
    The custodian adds it before it releases the protected sum, and counts only protected updates. The service adds what the nodes with `operator` still lack.
    The custodian always adds at least 1/256 of the highest floor, because the sum's last digits would otherwise separate updates with different [units](16-bit-shares.md#the-rounding-and-the-mask). For the same reason, the service adds at least one sample's noise if a step with protected updates also has one from `operator` with less than that.
 4. Before its noise, the update is limited to 0.3 times the norm of its floor's noise, and to twice the norm of its own. That hides rows which are new to a converged model, but also makes the model learn them more slowly.
