@@ -85,6 +85,7 @@ A last section named "The design in release 0.5.0" has the formulas and details 
 | --- | --- |
 | [Step timeline](step-timeline.md) | Where the time of a step goes in four workloads, beside its limit |
 | [Dispatch order](dispatch-order.md) | Slow members first, fewer changes of node, and what the kernel's scheduler does to 2,000 agents |
+| [Critical path of a step](step-critical-path.md) | Even and odd steps on links, a bug that sent the slowest requests last, and the priorities that gained nothing |
 | [Model deltas](model-deltas.md) | What a protected node receives: exact deltas, dithered probe gradients, and sending them ahead |
 | [Visit types](visit-types.md) | One type for each kind of visit, and one function that builds an update |
 | [Baseline](baseline.md) | The unoptimized system's rate and CPU profile, beside Flower |

@@ -6,6 +6,8 @@
 On links, steps alternate. An odd step visits the fiber links and is bound by the cores. An even step also visits the cable links, and ends with one of them. In a trace of 56 members on four cores,
 that visit waited 80 ms for its request and 110 ms for a core, and spent 195 ms on its link. It needs its probes first, and meanwhile the workers had filled the cores with faster members' models and visits.
 
+[A later trace](step-critical-path.md) found a bug that sent the slowest requests last. It also changed the yield and the interval between changes of node that are chosen below.
+
 ## Method
 
 Equal runs differ by a tenth, and the rate drifts as the model learns. So one cluster switched between the variants in random order every 2 to 5 s, and a figure is the mean of a variant's four to seven windows.
