@@ -53,7 +53,7 @@ Eight members, half of them protected, ran with the whole service on four cores 
 | **`SCHED_IDLE`** | 12.3, 12.4, 12.4 | 12.3, 11.3, 12.1 | 11.2, 11.6, 11.3 |
 
 Niceness was the wrong guess. The likely cause is that a waking process still waits for the end of the child's time slice. With `SCHED_IDLE`, such a trial takes three times as long. No entry was skipped in any of these rounds.
-The child has niceness 5 until its first result, so that its imports finish on a busy machine. These runs used 10, with which no test of a trial finished within 150 s beside a busy loop on every core. That was not repeated with 5.
+The child has niceness 5 until its first result, so that its imports finish on a busy machine. These runs used 10, with which no test of a trial finished within 150 s beside a busy loop on every core. With 5 and the same loops, the first measurement took 18 s, and later ones 7 to 9 s. The tests were not repeated that way.
 On a machine that is never idle, a trial is therefore slow, and may expire with few updates.
 The child has a resident size of 375 MB with the stand-in, and exits after two idle minutes.
 
