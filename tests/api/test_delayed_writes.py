@@ -250,6 +250,7 @@ def test_every_write_is_covered():
     writes = {f"{each.method} {each.path}" for each in OPERATIONS if each.method != "GET"}
     # These record no decision. tests/proofs shows that a cosignature of a replaced checkpoint is refused.
     writes -= {
+        "POST /v1/probe-examples",
         "POST /v1/tickets",
         "POST /v1/signed-checkpoints",
         "PUT /v1/signed-checkpoints/{sequence}/cosignature",

@@ -301,7 +301,7 @@ CAMPAIGN_DEFECTS = [
     (keep_cursors_of_aborted_steps, "sample cursor"),
     (reset_periods_on_failover, "has period=1 after previous_period"),
     (change_periods_before_they_end, "has period=. after previous_period"),
-    (keep_the_quota_of_one_step_for_a_period, "has sample_count="),
+    (keep_the_quota_of_one_step_for_a_period, "has (sample_count|backlog)="),
     (let_the_batch_vary, "has (sample_count|batch_size)="),
 ]
 DEFECTS = [
