@@ -14,8 +14,12 @@ must survive a failover, and must not show one member's URL or secret to another
 | **Every API server compares the ledger with an outbox in etcd** | Chosen. |
 
 None of the others was built. An outbox holds the webhook, the facts that it has announced, and the pending events. Once a second, each API server lists the facts that hold for the member,
-and adds an event for each new one with a conditional write. That write decides which server's event ID counts. A second field, `next_attempt_time`, reserves an attempt for 15 s and also holds the retry delay.
+and adds an event for each new one with a conditional write. That write decides which server's event ID counts. A second field, `wait`, reserves an attempt for 15 s and also holds the retry delay.
 The only change outside the API servers is a compressed bitmap of the connected nodes in the leader's heartbeat.
+
+The first version stored the Unix time of the next attempt, and dropped events by their age. One server whose clock was 45 days ahead then dropped every pending event and stopped the other servers.
+Now each server times a wait on its monotonic clock, and events are dropped by their count of attempts. A server that has failed waits longer than the others, so one of them takes over.
+A wrong clock can still announce a certificate early, once.
 
 Comparing states has one cost: edits within one second, or while no API server runs, yield one `profile.changed` with the latest version. A relaxation that is undone at once is still reported, because the version has grown.
 
@@ -34,7 +38,7 @@ With 401 webhooks, a settlement reached all of them in 4.4 s, each once. An API 
 The cluster, limited to 10 steps per second, committed 9.5, 9.4 and 9.5. While the receivers hung, 30 edits took at most 28 ms.
 Setting a webhook again during an attempt repeated 2 of 20 events. The `standardwebhooks` package verified all 42 requests of that run.
 
-After `kill -9` of the server that was delivering, the other one repeated the event within 25 s. It had not yet loaded the new webhook, which takes up to 30 s.
+After `kill -9` of the server that was delivering, the other one repeated the event within 25 s under the first version. It loads a new webhook within 30 s, and now waits for the reservation's 15 s after that.
 
 A server runs 32 attempts at a time. If 400 receivers all hang, a healthy one can therefore wait about two minutes, until their retry delays have grown.
 
@@ -55,7 +59,7 @@ and neither is a connected node that goes unused beside its siblings. If all wor
 
 The header `webhook-signature` is `v1,` and the Base64 HMAC-SHA256 of `ID.TIMESTAMP.BODY`, with the headers `webhook-id` and `webhook-timestamp`. The key is the Base64-decoded secret after `whsec_`.
 
-Events are delivered in order. The delay after a failure doubles from a second to an hour, and a failure drops the events that are three days old, after about 80 attempts.
+Events are delivered in order. The delay after a failure doubles from a second to an hour, and an event is dropped after 84 attempts, which take three days.
 
 A member chooses its host name, so the server resolves it before each attempt, checks every address, and connects to a checked one. Link-local, multicast and reserved addresses are always refused.
 Certificates are verified against the host's trust store, which `SSL_CERT_FILE` overrides. No proxy is used, and no log or error contains the URL.

@@ -35,9 +35,11 @@ EVENT = WebhookEvent("evt_1", "webhook.set", 0, "test", "alder", {})
 
 @pytest.fixture
 def clock(monkeypatch):
-    """Adding to offset advances the Unix time of the senders."""
-    clock = SimpleNamespace(offset=0.0, time=lambda: time.time() + clock.offset, monotonic=time.monotonic)
-    monkeypatch.setattr(sender, "time", clock)
+    """Adding to offset lets time pass for the senders, and skew changes only their Unix time."""
+    clock = SimpleNamespace(offset=0.0, skew=0.0)
+    clock.time, clock.monotonic = lambda: time.time() + clock.skew, lambda: time.monotonic() + clock.offset
+    for module in sender, delivery:
+        monkeypatch.setattr(module, "time", clock)
     return clock
 
 
@@ -164,7 +166,7 @@ async def test_redirect_is_a_failure_whose_retries_slow_down_and_end(receiver, c
     api = await create_subscribed_api(receiver)
     receiver.status, running_sender = 307, sender.WebhookSender(api.ledger)
 
-    while clock.offset < 1.1 * outbox.MAX_EVENT_AGE_SECONDS:
+    while clock.offset < 4 * 86_400:
         await run_senders(running_sender)
         clock.offset += 600
 
@@ -172,7 +174,28 @@ async def test_redirect_is_a_failure_whose_retries_slow_down_and_end(receiver, c
     assert (webhook["pending_count"], webhook["dropped_count"]) == (0, 1)
     assert webhook["last_error"] == "the receiver answered with status=307"
     assert {path for path, _, _ in receiver.requests} == {"/secret-path?key=1"}
-    assert 60 < len(receiver.requests) < 90
+    assert len(receiver.requests) == outbox.MAX_ATTEMPT_COUNT
+
+
+@run_async
+async def test_server_whose_clock_is_ahead_neither_loses_nor_repeats_events(receiver, clock, monkeypatch):
+    async def deliver_recent_event(webhook, event):
+        return "the timestamp was refused" if clock.skew else await deliver_event(webhook, event)
+
+    deliver_event = delivery.deliver_event
+    monkeypatch.setattr(delivery, "deliver_event", deliver_recent_event)
+    api = await create_subscribed_api(receiver)
+    serial = f"{_create_serial_number(datetime.now(UTC) + timedelta(days=90)):x}"
+    await api.ledger.metadata.append_change(events.NodeEnrolled("alder", "node", (serial,)))
+    senders_by_skew = {skew: sender.WebhookSender(api.ledger) for skew in (45 * 86_400, 0)}
+
+    while clock.offset < 300:
+        for clock.skew, running_sender in senders_by_skew.items():
+            await run_senders(running_sender)
+        clock.offset += 1
+
+    assert [event.type for event in receiver.list_events()] == ["webhook.set", "certificate.expiring"]
+    assert (await get_webhook(api))["dropped_count"] == 0
 
 
 @run_async
@@ -218,8 +241,9 @@ async def test_url_and_secret_reach_no_export_or_log_and_survive_a_restore(recei
     assert receiver.secret not in str(await get_webhook(api))
 
     await api.ledger.restore_from_dump()
+    await run_senders(restored_sender := sender.WebhookSender(api.ledger))
     clock.offset += 10
-    await run_senders(sender.WebhookSender(api.ledger))
+    await run_senders(restored_sender)
     assert len(receiver.list_events("webhook.set")) == 2
 
 

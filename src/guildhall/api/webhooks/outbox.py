@@ -20,15 +20,26 @@ from guildhall.transport.certificates import EXPIRY_WARNING_INTERVAL, get_serial
 MAX_PENDING_COUNT = 64
 # The delay doubles with each consecutive failure, up to this.
 MAX_RETRY_DELAY_SECONDS = 3600
-# A failed attempt drops the events that are older.
-MAX_EVENT_AGE_SECONDS = 3 * 86_400
+# An event is dropped after this many failures, which take three days.
+MAX_ATTEMPT_COUNT = 84
 
 
 class Stoppage(NamedTuple):
-    """Why a node does not train, and the Unix time at which this process first saw that it does not."""
+    """Why a node does not train, and for how long this process has seen that it does not."""
 
     reason: str
-    start_time: float
+    seconds: float
+
+
+class Wait(Struct, frozen=True):
+    """Each server counts seconds from when it first sees wait_id, because their clocks can differ."""
+
+    wait_id: str
+    seconds: float
+
+    @classmethod
+    def create(cls, seconds: float) -> Self:
+        return cls(secrets.token_hex(8), seconds)
 
 
 class Fact(NamedTuple):
@@ -44,8 +55,8 @@ class Outbox(Struct, frozen=True, omit_defaults=True):
     announced: frozenset[str]
     # Delivered in order.
     pending: tuple[WebhookEvent, ...] = ()
-    # The Unix time before which no server sends: during another one's attempt, and after a failure.
-    next_attempt_time: float = 0.0
+    # Set during an attempt, and after a failure.
+    wait: Wait | None = None
     failure_count: int = 0
     last_error: str | None = None
     delivered_count: int = 0
@@ -56,21 +67,22 @@ class Outbox(Struct, frozen=True, omit_defaults=True):
         event = WebhookEvent(event_id, fact.type, int(now), view.control.manifest.name, member_id, fact.data)
         return self._keep_events((*self.pending, event)[-MAX_PENDING_COUNT:], len(self.pending) + 1)
 
-    def record_attempt(self, event_id: str, error: str | None, now: float) -> Self:
+    def record_attempt(self, event_id: str, error: str | None) -> Self:
         if error is None:
             return replace(
                 self,
                 pending=tuple(event for event in self.pending if event.id != event_id),
                 delivered_count=self.delivered_count + 1,
-                next_attempt_time=0.0,
+                wait=None,
                 failure_count=0,
                 last_error=None,
             )
-        events = tuple(event for event in self.pending if now - event.timestamp < MAX_EVENT_AGE_SECONDS)
+        failure_count = (self.failure_count + 1) % MAX_ATTEMPT_COUNT
+        events = tuple(event for event in self.pending if failure_count or event.id != event_id)
         return replace(
             self._keep_events(events, len(self.pending)),
-            next_attempt_time=now + min(2**self.failure_count, MAX_RETRY_DELAY_SECONDS),
-            failure_count=self.failure_count + 1 if events else 0,
+            wait=Wait.create(min(2**self.failure_count, MAX_RETRY_DELAY_SECONDS)),
+            failure_count=failure_count,
             last_error=error,
         )
 
@@ -83,7 +95,7 @@ def set_webhook(
 ) -> Outbox:
     """A new webhook is not told of earlier edits and months. A replacement receives the pending events."""
     outbox = outbox or Outbox(webhook, frozenset(_list_past_facts(view, member)))
-    outbox = replace(outbox, webhook=webhook, next_attempt_time=0.0, failure_count=0, last_error=None)
+    outbox = replace(outbox, webhook=webhook, wait=None, failure_count=0, last_error=None)
     return outbox.add_event(view, member.member_id, Fact("webhook.set", {}), now)
 
 
@@ -97,13 +109,15 @@ def add_new_events(
             continue
         serial = node.certificate_serials[-1]
         expiry_time = get_serial_expiry(serial)
-        if expiry_time and (expiry_time - EXPIRY_WARNING_INTERVAL).timestamp() <= now:
+        # A server whose clock is ahead may have announced it.
+        is_announced = (key := f"certificate/{serial}") in outbox.announced
+        if expiry_time and (is_announced or (expiry_time - EXPIRY_WARNING_INTERVAL).timestamp() <= now):
             data: dict[str, str | int] = {"node_id": node.node_id, "expiry_time": expiry_time.isoformat()}
-            facts[f"certificate/{serial}"] = Fact("certificate.expiring", data)
+            facts[key] = Fact("certificate.expiring", data)
         if stoppage := stoppages.get(node.index):
             # A server that has just started must not take an announced stoppage for a new one.
-            key, seconds = f"node/{node.node_id}", now - stoppage.start_time
-            if key in outbox.announced or seconds >= outbox.webhook.node_timeout_seconds:
+            key = f"node/{node.node_id}"
+            if key in outbox.announced or stoppage.seconds >= outbox.webhook.node_timeout_seconds:
                 facts[key] = Fact("node.stopped", {"node_id": node.node_id, "reason": stoppage.reason})
     if facts.keys() == outbox.announced:
         return outbox

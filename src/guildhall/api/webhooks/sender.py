@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from guildhall.accounting.control.state import Member
 from guildhall.accounting.steps.absences import list_stopped_members
 from guildhall.api.webhooks import delivery
-from guildhall.api.webhooks.outbox import Outbox, Stoppage, add_new_events
+from guildhall.api.webhooks.outbox import Outbox, Stoppage, Wait, add_new_events
 from guildhall.errors import GuildhallError
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.keyspace import keys
@@ -42,6 +42,9 @@ class WebhookSender:
         self._reload_time = -math.inf
         # By node index.
         self._stoppages: dict[int, Stoppage] = {}
+        self._stop_times: dict[int, float] = {}
+        # By member_id: the latest wait, and the monotonic time at which it ends for this server.
+        self._waits: dict[str, tuple[Wait, float]] = {}
         self._busy_member_ids: set[str] = set()
         self._delivery_limit = asyncio.Semaphore(delivery.MAX_CONCURRENT_DELIVERIES)
 
@@ -84,7 +87,7 @@ class WebhookSender:
             if member_id in self._busy_member_ids or revision > view.revision:
                 continue
             updated = add_new_events(outbox, view, member, self._stoppages, time.time())
-            if updated is not outbox or _is_due(outbox):
+            if self._is_due(member_id, outbox) or updated is not outbox:
                 self._busy_member_ids.add(member_id)
                 tasks.create_task(self._run_deliveries(member_id, updated, revision))
 
@@ -96,11 +99,12 @@ class WebhookSender:
                 reason = "no_data"
             else:
                 reason = "skipped" if is_skipped else ""
-            previous = self._stoppages.pop(node.index, None)
+            self._stoppages.pop(node.index, None)
+            stop_time = self._stop_times.pop(node.index, now := time.monotonic())
             # A node without a dataset_digest has never trained.
             if reason and node.dataset_digest:
-                start_time = previous.start_time if previous else time.time()
-                self._stoppages[node.index] = Stoppage(reason, start_time)
+                self._stop_times[node.index] = stop_time
+                self._stoppages[node.index] = Stoppage(reason, now - stop_time)
 
     async def _run_deliveries(self, member_id: str, outbox: Outbox, revision: int) -> None:
         try:
@@ -112,9 +116,9 @@ class WebhookSender:
             self._busy_member_ids.remove(member_id)
 
     async def _deliver_events(self, member_id: str, outbox: Outbox, revision: int) -> None:
-        while _is_due(outbox):
+        while self._is_due(member_id, outbox):
             event = outbox.pending[0]
-            reserved = replace(outbox, next_attempt_time=time.time() + 1.5 * delivery.TIMEOUT_SECONDS)
+            reserved = replace(outbox, wait=Wait.create(1.5 * delivery.TIMEOUT_SECONDS))
             if not await self._write_outbox(member_id, reserved, revision):
                 return
             if error := await delivery.deliver_event(outbox.webhook, event):
@@ -123,10 +127,14 @@ class WebhookSender:
             key = keys.WEBHOOKS + member_id
             stored = (await self._ledger.store.run_transaction([], [Get(key)])).values.get(key)
             current = decode_outbox(stored)
-            if not (stored and current and current.next_attempt_time == reserved.next_attempt_time):
+            if not (stored and current and current.wait == reserved.wait):
                 self.cache_outbox(member_id, stored)
                 return
-            outbox, revision = current.record_attempt(event.id, error, time.time()), stored.mod_revision
+            outbox, revision = current.record_attempt(event.id, error), stored.mod_revision
+            if wait := outbox.wait:
+                # The cause may be this server's clock or network, so another one gets the next attempt.
+                seconds = wait.seconds + min(wait.seconds, 2 * RELOAD_INTERVAL_SECONDS)
+                self._waits[member_id] = wait, time.monotonic() + seconds
         await self._write_outbox(member_id, outbox, revision)
 
     async def _write_outbox(self, member_id: str, outbox: Outbox, revision: int) -> bool:
@@ -138,6 +146,9 @@ class WebhookSender:
         self.cache_outbox(member_id, stored := result.values.get(key))
         return stored is not None and stored.value == write.value
 
-
-def _is_due(outbox: Outbox) -> bool:
-    return bool(outbox.pending) and time.time() >= outbox.next_attempt_time
+    def _is_due(self, member_id: str, outbox: Outbox) -> bool:
+        if not (outbox.pending and outbox.wait):
+            return bool(outbox.pending)
+        if member_id not in self._waits or self._waits[member_id][0] != outbox.wait:
+            self._waits[member_id] = outbox.wait, time.monotonic() + outbox.wait.seconds
+        return time.monotonic() >= self._waits[member_id][1]
