@@ -62,8 +62,8 @@ def test_score_and_half_difference_match_float64(scoring, subset_size, has_subse
     assert bool(subset) == has_subset
     assert np.abs(expected).min() > 1e-5
     (score,) = scorer.score_updates([update])
-    assert np.array(score) == pytest.approx(expected * 1e9, abs=200)
-    assert scorer.score_updates([np.zeros_like(update), update] * 3) == [(0, 0), score] * 3
+    assert np.array([score.score, score.half_difference]) == pytest.approx(expected * 1e9, abs=200)
+    assert scorer.score_updates([np.zeros_like(update), update] * 3) == [(0, 0, 0), score] * 3
 
 
 @pytest.mark.parametrize(
