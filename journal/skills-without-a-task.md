@@ -32,7 +32,7 @@ The stand-in's passes are eager here, because two more compiled programs would l
 
 ## What to project off
 
-The projected rule removes an update's part along the probe's gradient. The expectation was that this would also stop a fresh head. **It does not.**
+The [projected rule](projection.md) removes an update's part along the probe's gradient. The expectation was that this would also stop a fresh head. **It does not.**
 
 These exploratory runs trained MiniLM on seven emotions of GoEmotions (Demszky et al. 2020), 128 samples per step, without noise or margin, with one seed and a penalty factor of 1 or 3. The skill was whether a comment is negative.
 The gain is the decrease of a fresh head's leave-one-out error on 3,000 unseen rows, relative to the run without a rule.
@@ -60,7 +60,7 @@ the second-order gain had a deviation of 0.17 times `|g| |u|² / sqrt(n)` over t
 
 ## Results
 
-`experiments/skill_without_task.py` trains six protected clinics of 85 samples per step with the default policy. It uses the product's updates, noise, noise floor, projection, verdicts, scores and settlement, but no cluster, shares or discounts.
+`experiments/skill_without_task.py` trains six protected clinics of 85 samples per step with the default policy. It uses the product's updates, noise, noise floor, projection, verdicts, scores and settlement, but no cluster, shares or discounts. Unlike the product, it does not build a vetoed update again with a larger margin.
 Half of the rows are the seven emotions, and the others are three domains of CLINC150 (Larson et al. 2019), the "other tasks". The probe has 256 comments. The fresh head is fitted on 2,048 unseen comments and measured on 2,048 more.
 The "correlated head" is the emotion task's own probability of a negative emotion. Each cell has seeds 1, 2 and 3, after 150 steps of MiniLM.
 
