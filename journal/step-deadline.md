@@ -135,6 +135,11 @@ A hedge after 1.25 expected visits ends the step on slow links: it was the last 
 
 We had expected a pong to be much quicker than a visit. On busy cores it is not, and the benchmark's link holds it in the agent's own event loop. The gain of the second row by itself was not measurable on 4 cores.
 
+## A hedge that overtakes a split visit
+
+The simulator skipped a healthy member as `slow_nodes` after its round trip had grown to 0.55 s. One of its two nodes could not run the trunk, so it needed two round trips, and lost to the hedge on the other.
+The wait before that hedge counted as an overrun. If the overtaken node has replied and can only run split visits, up to one round trip of the winner now counts as distance. That bound keeps a nearby member from delaying steps for free.
+
 ## An earlier attempt
 
 Commits 07ddbbf and e78ba52 let each worker decide, and only while four members had each missed four consecutive steps. That gave 2.1 to 4.4 steps/s, 45% of the rate without stragglers, and cost briefly silent members pay.

@@ -3,7 +3,7 @@ import pytest
 from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
-from guildhall.wire.agent_messages import BackwardRequest, Hello, LocalReply, Pong, VisitFailed
+from guildhall.wire.agent_messages import BackwardRequest, ForwardReply, Hello, LocalReply, Pong, VisitFailed
 from guildhall.wire.step_messages import WorkerStatus
 from guildhall.worker.attempts import LocalAttempt
 from guildhall.worker.shard import FilterJob, Shard
@@ -293,3 +293,25 @@ def test_second_hedge_goes_to_a_node_that_has_answered_a_ping(monkeypatch):
         worker.advance_time(0.13)
 
         assert worker.finish_step()["archive"].attempt.node.node_id == live_node_id
+
+
+@pytest.mark.parametrize("can_run_trunk", [False, True])
+def test_wait_for_a_node_whose_visits_are_always_split_is_not_slowness(worker, can_run_trunk):
+    """Both nodes are equally distant, and the hedge wins during the first node's second round trip."""
+    for link in ARCHIVE_LINKS:
+        worker.disconnect_agent(link)
+        hello = Hello("model", 100, "data", can_run_trunk=can_run_trunk)
+        worker.connect_agent(link, *link, "-".join(link), hello)
+    worker.silent_links = ARCHIVE_LINKS
+    worker.start_step()
+    worker.advance_time(0.2)
+    first, second = worker.list_attempts("archive")
+    start_time, hedge_time = first.request_time, second.request_time
+    worker.deliver_reply(first.session.link, ForwardReply(first.key, EMPTY, EMPTY, EMPTY, None))
+    worker.advance_time(hedge_time)
+    worker.silent_links = {first.session.link}
+    worker.deliver_reply(second.session.link, ForwardReply(second.key, EMPTY, EMPTY, EMPTY, None))
+
+    decision = worker.finish_step()["archive"]
+    assert decision.attempt is second
+    assert decision.visit_seconds == pytest.approx(worker.now - (start_time if can_run_trunk else hedge_time))
