@@ -9,7 +9,7 @@ ifeq ($(TEST_WORKERS),1)
 SINGLE_CORE_WORKERS := $(CORE_COUNT)
 TEST_JOBS := 1
 else
-SINGLE_CORE_WORKERS := $(shell expr $(TEST_WORKERS) '*' 3 / 4)
+SINGLE_CORE_WORKERS := $(shell expr $(TEST_WORKERS) '*' 9 / 8)
 TEST_JOBS := 2
 endif
 SINGLE_CORE_TESTS := $(addprefix tests/,accounting agent backends data dataplane experiments formats learning ledger models orchestrator scoring transport worker testing/simulator)
