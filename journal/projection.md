@@ -117,3 +117,9 @@ The checker confirmed 3,600 verdicts and 3,192 scores in nine steps, and the rep
 Half-protected runs of the reference's plain rules reached 4.60, 5.15 and 4.95 steps/s before projection existed, and 5.00, 4.70 and 5.00 with it.
 
 `entry verify` at first failed 2 of 58 honest protected entries: one element on a rounding boundary moved a held-out gain by more than its tolerance. It now allows for those elements.
+
+## The norm limit of a very small model
+
+In 57 of 1,000 protected simulator seeds with projected rules, the custodian refused an honest update as too large. The update cancels its noise along each probe's gradient, which takes a few standard deviations whatever the model's size.
+The norm limit grows with the square root of the parameter count, and the simulator's model has four parameters. The custodian's limit for a projected update is now at least eight standard deviations.
+That changes nothing for a model with more than a few thousand parameters. Drawing the noise again until the update fits would have made the noise depend on the data.

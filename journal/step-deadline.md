@@ -140,6 +140,8 @@ We had expected a pong to be much quicker than a visit. On busy cores it is not,
 The simulator skipped a healthy member as `slow_nodes` after its round trip had grown to 0.55 s. One of its two nodes could not run the trunk, so it needed two round trips, and lost to the hedge on the other.
 The wait before that hedge counted as an overrun. If the overtaken node has replied and can only run split visits, up to one round trip of the winner now counts as distance. That bound keeps a nearby member from delaying steps for free.
 
+One case remains. A member whose round trip had grown from 0.05 to 0.48 s missed two steps just after its workers had restarted, while its estimate was still the old one. It then caught up. We tried no fix.
+
 ## An earlier attempt
 
 Commits 07ddbbf and e78ba52 let each worker decide, and only while four members had each missed four consecutive steps. That gave 2.1 to 4.4 steps/s, 45% of the rate without stragglers, and cost briefly silent members pay.

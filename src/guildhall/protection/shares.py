@@ -12,6 +12,9 @@ from guildhall.wire.custodian_messages import ShareContext
 # A node needs this many rows for each sample of a visit. See describe_row_shortage.
 MIN_ROWS_PER_SAMPLE = 2
 
+# Up to four probes each have a few standard deviations of the noise along their gradients.
+MAX_CANCELLED_DEVIATION_COUNT = 8
+
 
 def create_share_context(
     spec: ModelSpec,
@@ -36,6 +39,14 @@ def create_share_context(
         min_member_count,
         projection_key,
     )
+
+
+def compute_cancellation_norm(context: ShareContext) -> float:
+    """Return, in units, a bound on the part of a projected update that cancels its noise along the probes.
+
+    It does not grow with the model, so it exceeds the norm limit only if the model has few parameters.
+    """
+    return MAX_CANCELLED_DEVIATION_COUNT * context.noise_deviation if context.projection_key else 0.0
 
 
 def describe_row_shortage(spec: ModelSpec, row_count: int, sample_count: int = 0) -> str | None:

@@ -28,7 +28,7 @@ from guildhall.learning.step_scoring import UpdateScore
 from guildhall.learning.update import UpdateNorms, compute_max_norm, compute_noisy_max_norm
 from guildhall.learning.verdict import Verdict
 from guildhall.protection.projections import Floats, Projector, RandomRows, compute_group_size
-from guildhall.protection.shares import create_share_context
+from guildhall.protection.shares import compute_cancellation_norm, create_share_context
 from guildhall.system.computation_runner import ComputationRunner
 from guildhall.transport.tensors import view_tensor
 from guildhall.wire import custodian_messages as messages
@@ -201,7 +201,8 @@ class ShareCollector:
             received.row_count
         )
         unit = self._step_unit * context.unit_multiple
-        return messages.SealedShare(context, received.sealed_seed, tuple(products.tolist()), max_norm / unit)
+        max_norm = max(max_norm / unit, compute_cancellation_norm(context))
+        return messages.SealedShare(context, received.sealed_seed, tuple(products.tolist()), max_norm)
 
     async def _get_directions(self) -> Shared[Vector]:
         self._directions = await self._pending_directions

@@ -44,6 +44,10 @@ def test_seeds_with_projected_rules_keep_every_guarantee(run):
     assert sum(result.occurrences[Occurrence.PROJECTED_UPDATE] for result in results)
 
 
+def test_custodian_accepts_the_part_of_a_small_models_update_that_cancels_its_noise():
+    assert run_protected_seed(7100793, has_projections=True).violation is None
+
+
 def test_half_of_the_seeds_fail_one_scorer_job_in_200():
     counts = Counter(draw_shape(seed).scorer_failure_probability for seed in range(2 * SEEDS_PER_TEST))
 
