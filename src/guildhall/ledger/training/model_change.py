@@ -18,7 +18,11 @@ from guildhall.accounting.control.events import Change, Event
 from guildhall.accounting.control.quotas import Allocation, allocate_batch
 from guildhall.accounting.control.state import ControlState, apply_events
 from guildhall.accounting.entries import Entries, Reason, create_entries, encode_entries
-from guildhall.accounting.pay.discounts import compute_discounts
+from guildhall.accounting.pay.discounts import (
+    compute_discounts,
+    compute_norm_discounts,
+    has_free_norm_discount,
+)
 from guildhall.accounting.records import (
     CHECKPOINT_INTERVAL,
     Head,
@@ -184,5 +188,8 @@ def _create_skipped_entries(control: ControlState, allocation: Allocation, paren
     entries["member_index"] = allocation.member_indexes
     entries["reason"] = [member.withholding_reason or Reason.MODEL_CHANGE for member in members]
     entries["profile_version"] = [member.profile.version for member in members]
-    entries["discount"] = compute_discounts(control.pay_rules, allocation, parent.standings)
+    terms = control.pay_rules, allocation, parent.standings
+    entries["discount"] = compute_discounts(*terms)
+    is_free = has_free_norm_discount(control.manifest.model, entries)
+    entries["norm_discount"] = compute_norm_discounts(*terms) * is_free
     return entries
