@@ -76,7 +76,7 @@ A last section named "The design in release 0.5.0" has the formulas and details 
 | [Noise floor](noise-floor.md) | Supplementary noise instead of withheld steps, and the norm limits that hide a newcomer |
 | [Library assumptions](library-assumptions.md) | Where Python, uvicorn, PyTorch and float32 behaved differently than assumed |
 | [Strict fault tests](strict-fault-tests.md) | Restoring loosened checks, and running the regression tests on the release that had the faults |
-| [Independent check of 0.5.0](independent-check-0.5.md) | Faults aimed at the noise floor, keys, proofs and rule 3, and the checks that were tightened |
+| [Independent check of 0.5.0](independent-check-0.5.md) | Faults aimed at the noise floor, keys, proofs, storage, projection and pay, and a review of the changed checks |
 | [Test suite time](test-suite-time.md) | Where the tests spend CPU time on two cores |
 
 ## Speed and scale

@@ -108,3 +108,59 @@ No file in `tests/faults` or `testing/results` changed, and no existing workload
 ### Not checked
 
 Pretrained models with the new kinds, the decoders' results, more than 16 members, separate machines, and upgrades from releases before 0.4.0.
+
+## The third check: projection, trials, webhooks and pay by length
+
+A third independent reader checked the changes after commit 38d10b11, on four to eight cores of an overloaded machine.
+
+| History | Faults | Steps | Requests | Result |
+| --- | --- | --- | --- | --- |
+| 430 signed or tightening edits of projected rules by 16 members, 9 of them protected, with two skills without a task and three month closes | 7 | 102 | 8,888 | No violation in 397 recomputed verdicts |
+| Five replicas with 17,000 preloaded steps: slow replicas beside an empty, an old and a corrupt disk, restarts of all, and seven closes | 9 | 141 | 10,833 | No violation. Commits stopped for 44 s, from the loss of a disk beside two replicas that ran 5% of the time until after a power loss. |
+| The long scenario, with three replicas and 11 closes | 16 | 904 | 41,428 | The audit refused the model change's step, and nothing else. 63 entries verified, and 77 recomputed verdicts agreed. |
+| After that fix, with five replicas: its restore and model change, and three closes | 4 | 70 | 8,064 | No violation |
+
+The long scenario has two task kinds besides classification, five protected members of nine, signed edits, trials and webhooks. It pauses on convergence, damages the cache files of every replica,
+restores a backup that lacks no step, and changes the model. Members verify entries and their leakage before and after that change. The float64 recomputation covers only the steps before it.
+The history checks know neither suspended tokens nor a model change's new validation set, so those two reports were disregarded.
+
+A program that was written from [the formulas](continuous-settlement.md#the-formulas-of-version-3) alone gave the product's weights on 400 random histories with verified lengths and tasks. The scaled differences changed the weights in 267 of them.
+In constructed months, that scaling raised the pay of a member without useful scores from 0 to at most 18% if it trained only in the best steps, and from 19 to 43% beside another member with ten times larger random scores.
+With or without the scaling, such a member earned 100% if it trained only in the last steps of a month in which the scores had fallen a hundredfold.
+
+### Bugs
+
+The long scenario found the first, and reading the code found the others.
+
+| Bug | State |
+| --- | --- |
+| A model change recorded no `norm_discount`. With task heads and a member whose updates were large, every later audit failed. | Fixed |
+| In an unquoted CSV file, two stray quotes made the dashboard upload and store the ignored cells between them. | Fixed |
+| An edit that added a projection had no ticket, so it could take effect after the member had applied its earlier profile again. | Fixed |
+| With `member_tasks`, two joiners lowered the pay of their task's honest founder to 28%. | Fixed |
+| With `member_tasks`, a task's only member earned 72% for useless data with noisy scores, and 100% for a tenth of the median rate. | A known issue |
+| An API server whose clock was days ahead dropped every pending webhook event, and stopped the other servers' deliveries. | Fixed |
+| Holders of a projected rule on a skill without a task count toward `min_member_count`, but send no signal in the encoder. | Stated in the manual |
+| The known issue of an earlier release's text index had no test. | Fixed |
+
+### Changes to checks and tests
+
+No file in `tests/faults` or `testing/results` changed, no existing workload, and no existing statement of the guarantees.
+
+| Change | Assessment |
+| --- | --- |
+| The references for projections, skills without a task, verified data and language models | Unchanged for a ledger without those |
+| The schedule check allows a period of 4 instead of 2 in the first 32 steps | Looser. It follows a [changed limit](periods.md). |
+| `entry verify` allows for rounding boundaries in skill gains | Looser only by the effect of the elements on a boundary |
+| `test_machine_failures` has a lower bound of 1 step instead of 1.5 | As strict. That bound only shows that the fault had an effect, which the check of the epoch now does. |
+| Its custodian fails before the release at the latest | The same limits, but it no longer covers a failure after the release. |
+| The backlog of an unresponsive replica is 2 instead of 8 | Stricter |
+| A change may add twice its record budget to 64 snapshots | Looser than the expected failure that it replaced, which allowed the budget once |
+| `test_verdicts_and_scores` waits until every worker has had a member | The same assertions |
+| The defect of a period's wrong quota may be reported as a wrong backlog | As strict, because both are the quota check |
+| The custodian accepts a projected share up to 8 noise deviations | Looser only where that exceeds the norm limit, as in a model with few parameters |
+| The partition proxy's delay counts toward a member's round trip | Looser than the benchmark's definition. In a workload with partitions, one second with a median delay of 25 ms excuses every period of the whole run. |
+
+### Not checked
+
+Pretrained models, the dashboard's signing in a browser beyond its own tests, a slow disk under etcd, the pause on convergence in a verified history with five replicas, a restore that loses steps, upgrades, and more than 16 members.
