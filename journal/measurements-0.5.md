@@ -3,9 +3,63 @@
 Each figure is from [`guildhall bench --workload FILE`](../docs/development.md#benchmark) with default settings, on one machine with 32 threads of AMD EPYC (Zen 3, AVX2).
 The reference workload has 400 members, 2,000 agent processes, stragglers, 200 reads and 2 edits per second, and the small model. Runs were valid unless noted. **Missed targets are bold.**
 
+## Final runs
+
+Each run timed 60 s, except `every-role`. The two runs of a pair had the same seed and machine, and 0.4.0 ran first. All 20 runs were valid, and none was repeated.
+The wait is the total time for which the virtual cores waited for the host. Edit effect is the time from an edit's acknowledgement to the last commit under the old profile.
+The applied samples of 0.4.0 were counted from its ledger export, and it does not measure bytes.
+
+| Workload | Commit | Seed | Steps/s | Applied samples | Steps and seconds to the loss target | KB per visit, down and up | Read and edit p99, ms | Edit effect p99, s | MiB per agent | Wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Reference | 0.4.0 | 766141 | 5.38 | 2,357 | 71, 13.6 | | 54, 71 | 0.94 | 21.6 | 38 |
+| | 69d91146 | | 6.93 | 2,449 | 70, 10.7 | 151, 56 | **52**, 67 | 0.76 | 18.7 | 23 |
+| | 0.4.0 | 766142 | 6.13 | 2,325 | 70, 11.6 | | 45, 59 | 0.77 | 21.1 | 3 |
+| | 69d91146 | | 7.50 | 2,431 | 66, 8.8 | 151, 56 | 46, 66 | 0.62 | 17.0 | 8 |
+| | 0.4.0 | 766143 | 5.72 | 2,332 | 71, 12.1 | | 51, 55 | 0.82 | 21.2 | 17 |
+| | 69d91146 | | 7.45 | 2,400 | 70, 9.5 | 151, 56 | 48, 65 | 0.65 | 16.9 | 4 |
+| `protected-internet` | 0.4.0 | 335728 | 0.93 | 2,180 | 61, 64.9 | | 43, 41 | 1.14 | 29.1 | 63 |
+| | cbd12fd2 | | 2.97 | 2,345 | 63, 21.8 | 400, 166 | 39, 43 | 1.26 | 26.9 | 39 |
+| | 0.4.0 | 335729 | 1.08 | 2,182 | Not in 65 timed steps | | 37, 42 | 1.12 | 28.9 | 3 |
+| | cbd12fd2 | | 3.05 | 2,335 | 72, 24.3 | 400, 166 | 38, 51 | 1.27 | 24.9 | 1 |
+| | 0.4.0 | 335730 | 1.03 | 2,189 | Not in 62 timed steps | | 39, 50 | 1.01 | 29.4 | 4 |
+| | cbd12fd2 | | 3.10 | 2,307 | 71, 23.5 | 398, 165 | 37, 40 | 1.31 | 24.7 | 1 |
+| `protected` | 0.4.0 | 748802 | 1.15 | 2,218 | Not in 69 timed steps | | 39, 47 | 0.95 | 28.3 | 3 |
+| | 185593de | | 4.12 | 2,424 | 76, 17.9 | 357, 168 | 41, 53 | 0.91 | 28.0 | 4 |
+| `internet` | 0.4.0 | 748803 | 4.00 | 2,362 | 72, 21.1 | | 39, 48 | 1.12 | 21.8 | 2 |
+| | 185593de | | 4.93 | 2,396 | 74, 16.0 | 151, 56 | 39, 56 | 1.04 | 19.3 | 5 |
+| `single-node` | 185593de | 748804 | 8.22 | 2,361 | 67, 8.2 | 151, 56 | **57**, 72 | 1.21 | 17.8 | 13 |
+| The same without stragglers | 185593de | 748804 | 7.73 | 2,484 | 61, 7.6 | 151, 56 | **62**, 96 | 0.63 | 17.8 | 57 |
+| `slow-member` | ec0a1fb5 | 3450771105 | 6.68 | 2,406 | 58, 12.4 | 151, 56 | **54**, 67 | 1.52 | 16.8 | 76 |
+| `every-role`, 225 s | ec0a1fb5 | 2686643648 | 3.05 | 2,802 | 58, 17.3 | 352, 126 | **2,068, 3,017** | **2.70** | 32.2 | 341 |
+
+The ratios to 0.4.0 are **1.30** for the reference (target 2), 2.95 for `protected-internet` (2.5), 3.58 for `protected` (3.5) and **1.23** for `internet` (2).
+`single-node` has 106% of its rate without stragglers, but the host was busier during that second run. `slow-member` has 90% of the reference's median, which is from another machine of the same type.
+`2000-members` and the MiniLM workloads did not run again.
+
+| CPU seconds per step | Agents | Workers | Scorers | Custodian |
+| --- | --- | --- | --- | --- |
+| Reference | 1.29 to 1.38 | 0.94 to 1.03 | 0.97 to 1.03 | |
+| `protected-internet` | 2.91 to 3.08 | 1.06 to 1.16 | 0.43 to 0.45 | 0.35 to 0.41 |
+| `protected` | 3.35 | 1.27 | 0.44 | 0.54 |
+
+`every-role` has 200 protected and 200 consenting members, projected rules, a skill with its own labels and a month close. No request failed, and the recomputation confirmed 1,271 protected scores.
+The targets are a gap of 2.33 s, which is 2 s plus one step, and 300 ms.
+
+| Role | Gap between complete steps, s: pause; kill | Read p99, ms: pause; kill | Edit p99, ms: pause; kill |
+| --- | --- | --- | --- |
+| API server | 0.43; 0.37 | 276; 264 | 39; 59 |
+| Leader | 1.52; 1.64 | 91; **306** | 62; **397** |
+| Worker | 1.64; 0.82 | 52; 128 | 53; 123 |
+| Scorer | 0.59; 0.57 | **336**; 67 | 287; 89 |
+| The replica that leads etcd | 0.63; 0.56 | **341**; 154 | **527**; **331** |
+| Custodian | 0.46; 0.44 | 42; 45 | 32; 37 |
+| 100 agents | 0.53; 2.16 | 52; **3,661** | 55; **4,083** |
+
+The killed agents restart on the cores that the service uses. That may explain the last row's latency, but it was not traced.
+
 ## One machine
 
-Three runs of each workload alternated with release 0.4.0.
+These runs are of earlier commits. Three runs of each workload alternated with release 0.4.0.
 
 | Workload | 0.4.0, steps/s | 0.5.0, steps/s | Ratio of medians | Target |
 | --- | --- | --- | --- | --- |
