@@ -76,6 +76,18 @@ The runs with [bounded staleness](regions-and-staleness.md#choice) came later.
 With periods, seeds 200,000 to 200,499 had no violation in 28,716 steps and 4,785 faults. They had 3,893 visits with a period,
 1,439 changes of period, 320 failovers within a period and 2,348 skips for slow nodes.
 
+### Release 0.5.0
+
+| Seeds | Commit | Violations |
+| --- | --- | --- |
+| 7,000,000 to 7,001,499 | 185593de | One: a member [missed two steps](step-deadline.md#a-hedge-that-overtakes-a-split-visit) after its route had changed. |
+| 7,100,000 to 7,100,999, protected and with projected rules | 185593de | 57, all from [one fault](projection.md#the-norm-limit-of-a-very-small-model), which is fixed |
+| 7,200,000 to 7,200,999, the same | ec0a1fb5 | Two, which remain |
+
+In seed 7,200,981, a healthy member is skipped as late after the faults. Seed 7,200,576 is an error of the checker: it reconstructs one element of a projected update a rounding unit away from the applied one, and that tensor
+breaks the rules. The applied tensor, which the entry's fingerprint shows whole in this model, passes both rules by the checker's own measure. The two probes' gradients are nearly parallel, which probably amplifies the float32 error.
+The goal was 5,000 seeds without protection. They take about 9 CPU seconds each, and the run was stopped early.
+
 ## The design in release 0.5.0
 
 ### Coverage
