@@ -3,12 +3,13 @@
 import hashlib
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from guildhall.accounting.audit.exports import audit_export
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.errors import ConflictError, ExpiredError, NotFoundError
 from guildhall.formats.weights import decode_checkpoint
+from guildhall.schemas.pay_schemas import describe_findings
 from tests.support.api import open_http, send_request
 from tests.support.waiting import wait_until
 
@@ -43,6 +44,28 @@ def test_treasurer_sees_scores_but_no_measurement_of_an_update(clients):
     assert any(entry.fingerprint for entry in entries)
     expected = [replace(entry, fingerprint=None, measurement=None, skill_gains=()) for entry in entries]
     assert read_entries(clients["treasurer"]) == expected
+
+
+def test_treasurer_sees_no_running_average_of_the_updates(clients):
+    auditor, treasurer = clients["auditor"], clients["treasurer"]
+    version = auditor.get_latest_model().version
+    checkpoint = decode_checkpoint(auditor.download_optimizer_state(version))
+    assert all(array.size for array in vars(checkpoint).values())
+    for client in (treasurer, clients["member-000"]):
+        visible = decode_checkpoint(client.download_optimizer_state(version))
+        assert [name for name, array in vars(visible).items() if array.size] == ["second_moment"]
+        assert (visible.second_moment == checkpoint.second_moment).all()
+
+    def list_field_names(client):
+        values = asdict(client.list_standings()[0])
+        return {name for name, value in values.items() if value is not None}
+
+    assert list_field_names(treasurer) == {"member_id", "quota", "discount", "findings"}
+    assert {"norm_ratio", "agreement_ratio"} < list_field_names(auditor)
+    assert {"norm_ratio", "agreement_ratio"} < list_field_names(clients["member-000"])
+    assert describe_findings(replace(treasurer.list_standings()[0], findings=["wrong_labels"])) == {
+        "wrong_labels": "wrong labels"
+    }
 
 
 def test_balances_equal_the_sums_of_entries(clients):

@@ -87,13 +87,38 @@ SKIP_REASONS = frozenset(
     }
 )
 
-# With a guessed text and the model, these show whose update used that text. No settlement needs them.
-_UPDATE_COLUMNS = ("fingerprint", "update_norm", "trunk_norm", "label_product", "skill_gains", "measurement")
+# What a settlement or a statement needs. Most other columns measure an update, so with a guessed text and the
+# model they show whose update used that text.
+TREASURER_COLUMNS = (
+    "member_index",
+    "status",
+    "reason",
+    "profile_version",
+    "score",
+    "rule_index",
+    "node_index",
+    "sample_start",
+    "sample_count",
+    "attempt",
+    "worker_index",
+    "lag",
+    "discount",
+    "excluded_count",
+    "exclusion_version",
+    "is_migrated",
+    "period_exponent",
+    "is_protected",
+    "has_noise",
+    "noise_nonce",
+    "norm_discount",
+    "codec",
+    "backlog",
+)
 
 
 def redact_entries(entries: Entries) -> Entries:
-    """Return a copy for the treasurer, with zeros in the columns that measure an update."""
-    redacted = entries.copy()
-    for name in _UPDATE_COLUMNS:
-        redacted[name] = 0
+    """Return a copy for the treasurer, with zeros in every column that TREASURER_COLUMNS does not list."""
+    redacted = create_entries(len(entries))
+    for name in TREASURER_COLUMNS:
+        redacted[name] = entries[name]
     return redacted

@@ -43,17 +43,18 @@ class Standing(Struct, frozen=True, kw_only=True):
     member, and is null for a member's token. findings names what deserves the operator's attention:
     unverified_size, duplicate_dataset, small_dataset, large_updates, wrong_labels, repeats,
     copies or validation_overlap. quota can differ by 1 between steps.
+    For a treasurer, the ratios, the shares and copied_member_id are null.
     """
 
     member_id: str
     quota: int
     discount: int
-    norm_ratio: float
-    novelty_ratio: float
-    agreement_ratio: float
-    repeat_share: float
-    copy_share: float
-    validation_share: float
+    norm_ratio: float | None
+    novelty_ratio: float | None
+    agreement_ratio: float | None
+    repeat_share: float | None
+    copy_share: float | None
+    validation_share: float | None
     copied_member_id: str | None
     findings: list[str]
 
@@ -117,4 +118,10 @@ class Breakdown(Struct, frozen=True, kw_only=True):
 
 
 def describe_findings(standing: Standing) -> dict[str, str]:
-    return {name: _FINDING_TEMPLATES.get(name, name).format(standing) for name in standing.findings}
+    descriptions = {}
+    for name in standing.findings:
+        template = _FINDING_TEMPLATES.get(name, name)
+        # A treasurer receives none of the numbers.
+        lacks_number = "{" in template and standing.repeat_share is None
+        descriptions[name] = name.replace("_", " ") if lacks_number else template.format(standing)
+    return descriptions

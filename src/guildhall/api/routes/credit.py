@@ -5,18 +5,18 @@ from collections.abc import Iterator
 from typing import Annotated
 
 from msgspec import UNSET, Meta
-from msgspec.structs import replace
 
 from guildhall import schemas
 from guildhall.accounting.control.months import get_month_of_step
 from guildhall.accounting.control.state import Member
-from guildhall.accounting.entries import Entries, decode_entries
+from guildhall.accounting.entries import Entries, decode_entries, redact_entries
 from guildhall.accounting.records import StepRecord
 from guildhall.accounting.steps.noise_floor import SAMPLE_WEIGHT, sum_noise_weights
 from guildhall.api.access import READERS, STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.entries import describe_entries
 from guildhall.api.operations import OperationGroup, UrlNumber
+from guildhall.api.visibility import INSPECTORS, TREASURER_ENTRY_FIELDS, select_fields
 
 group = OperationGroup("credit")
 
@@ -134,8 +134,7 @@ async def _list_visible_entries(
 async def _describe_entries(
     context: RequestContext, entries: Entries, origins: Iterator[tuple[int, Member, str]]
 ) -> list[schemas.Entry]:
-    described = await describe_entries(entries, origins, context.services.long_task_lock)
-    if context.caller.role != "treasurer":
-        return described
-    # See redact_entries.
-    return [replace(entry, fingerprint=None, measurement=None, skill_gains=()) for entry in described]
+    if context.caller.role in (*INSPECTORS, "member"):
+        return await describe_entries(entries, origins, context.services.long_task_lock)
+    described = await describe_entries(redact_entries(entries), origins, context.services.long_task_lock)
+    return [select_fields(entry, TREASURER_ENTRY_FIELDS) for entry in described]

@@ -12,7 +12,8 @@ from guildhall.api.access import READERS, STAFF, authorize_caller
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, UrlNumber
 from guildhall.api.reader import require_committed_step
-from guildhall.formats.weights import Checkpoint, encode_checkpoint
+from guildhall.api.visibility import INSPECTORS, select_checkpoint_arrays
+from guildhall.formats.weights import encode_checkpoint
 from guildhall.ledger.export import stream_credit_export, stream_export
 from guildhall.ledger.training.training_state import load_training_state
 from guildhall.schemas.quality import Quality
@@ -65,13 +66,10 @@ async def download_weights(context: RequestContext, version: UrlNumber) -> bytes
 
 @group.add_operation("GET", "/v1/models/{version}/optimizer-state", READERS)
 async def download_optimizer_state(context: RequestContext, version: UrlNumber) -> bytes:
-    """Return the checkpoint as safetensors. For a member, every array but second_moment is empty."""
+    """Return the checkpoint as safetensors. A member or treasurer receives only second_moment."""
     require_committed_step(context.view, version - 1)
     _, checkpoint = await load_training_state(context.ledger.replicas, context.view.head, version)
-    if context.caller.role == "member":
-        # The other arrays of two versions reveal other members' entries.
-        checkpoint = Checkpoint(checkpoint.second_moment, checkpoint.cursors[:0])
-    return encode_checkpoint(checkpoint)
+    return encode_checkpoint(select_checkpoint_arrays(checkpoint, context.caller.role))
 
 
 @group.add_operation("GET", "/v1/history", READERS)
@@ -111,8 +109,8 @@ async def export_ledger(
     start_step omits the earlier steps, for `guildhall audit --follow`.
     """
     if include_assets or start_step is not None:
-        authorize_caller(context.caller, ("operator", "auditor"), member_id=None)
-    if context.caller.role == "treasurer":
+        authorize_caller(context.caller, INSPECTORS, member_id=None)
+    if context.caller.role not in INSPECTORS:
         return stream_credit_export(context.ledger, context.view)
     first_step = GENESIS_STEP if start_step is None else start_step
     return stream_export(

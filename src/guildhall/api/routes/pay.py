@@ -16,6 +16,12 @@ from guildhall.api.operations import OperationGroup, UrlNumber
 from guildhall.api.routes.credit import get_entries
 from guildhall.api.setting_versions import compute_setting_version, require_base_version
 from guildhall.api.standings import describe_standings
+from guildhall.api.visibility import (
+    INSPECTORS,
+    MEMBER_STANDING_FIELDS,
+    TREASURER_STANDING_FIELDS,
+    select_fields,
+)
 from guildhall.errors import ConflictError, ExpiredError, InvalidInputError, UnavailableError
 from guildhall.ledger.months.pay_schedule import schedule_next_pay_rules
 from guildhall.ledger.training.training_state import load_planner_state
@@ -112,9 +118,10 @@ async def _read_standings(context: RequestContext, member_id: str | None) -> lis
     standings = await asyncio.to_thread(
         describe_standings, view.control, checkpoint.standings, view.head.model_version, member_id
     )
-    if context.caller.member_id is None:
+    if context.caller.role in INSPECTORS:
         return standings
-    return [replace(each, copied_member_id=None) for each in standings]
+    field_names = MEMBER_STANDING_FIELDS if context.caller.role == "member" else TREASURER_STANDING_FIELDS
+    return [select_fields(each, field_names) for each in standings]
 
 
 def _select_visible_rules(context: RequestContext, rules: PayRules | None) -> PayRules | None:
