@@ -10,7 +10,10 @@ some time neither its pong has arrived nor another visit has finished. That time
 | Silence timeout | The typical visit, and the longest recent delay of any pong | Always |
 
 A grace period may skip a healthy node, and a silence timeout should never. A request also ends with its own
-timeout, which min_deadline_seconds bounds from below.
+timeout, which min_deadline_seconds bounds from below, and a visit's attempts share one deadline.
+
+A ping waits behind the data on a slow link, so a node that is transferring data is not silent, and its
+timeout counts from its latest data. See journal/slow-links.md.
 """
 
 import math
@@ -57,6 +60,17 @@ MAX_RECOVERY_SECONDS = 1.0
 REQUEST_PING_INTERVAL_SECONDS = 0.25
 # A ping may wait for the transfer of a request, and its answer for that of a reply.
 SILENCE_ROUND_TRIP_COUNT = 2
+# A request may take this multiple of its member's ReplyDuration. That can extend a visit beyond
+# max_deadline_seconds by at most this multiple of it, which keeps a step within the leader's stall timeout.
+REPLY_DURATION_FACTOR = 1.5
+MAX_EXTENSION_FACTOR = 2.0
+
+
+class ReplyDuration(NamedTuple):
+    # For which the node computed.
+    busy_seconds: float = 0.0
+    # From the request to the reply, or 0 if no transfer was slow enough to report its progress.
+    transfer_seconds: float = 0.0
 
 
 class Timers(NamedTuple):
@@ -75,6 +89,10 @@ class Timers(NamedTuple):
     # a node whose last failure was brief.
     long_silence_seconds: float
     typical_seconds: float
+    # Transfers extend a visit up to this.
+    max_visit_seconds: float
+    # See ReplyDuration.
+    transfer_seconds: float
 
     @property
     def recovery_seconds(self) -> float:
@@ -98,6 +116,13 @@ class Timers(NamedTuple):
     @property
     def is_link_bound(self) -> bool:
         return MIN_LINK_FRACTION * self.expected_seconds < self.round_trip_seconds < math.inf
+
+    def compute_stall_seconds(self, elapsed_seconds: float) -> float:
+        """Return the longest interval without data in a transfer that has progressed for elapsed_seconds.
+
+        TCP doubles its timeout with each consecutive loss, and a longer transfer has longer series of them.
+        """
+        return max(self.readmission_seconds, min(elapsed_seconds, self.long_silence_seconds))
 
 
 class PongDelays:
@@ -169,7 +194,9 @@ class TimerSettings:
         """elapsed_seconds is the time that all but the last visits of this worker took."""
         return self._plans[0].grace_fraction * max(elapsed_seconds, self._typical_seconds)
 
-    def compute_timers(self, member_index: int, *, is_local: bool) -> Timers:
+    def compute_timers(
+        self, member_index: int, *, is_local: bool, reply_duration: ReplyDuration | None = None
+    ) -> Timers:
         typical_seconds, plan = self._typical_seconds, self._plans[0]
         expected_seconds, round_trip_seconds = next(
             (
@@ -182,8 +209,19 @@ class TimerSettings:
         size_factor = max(1.0, plan.visit_sizes[member_index] / self._typical_size)
         scaled_seconds = size_factor * typical_seconds
         timeout_seconds = max(self._max_deadline_seconds, (1 + TIMEOUT_FACTOR) * scaled_seconds)
+        reply_duration = reply_duration or ReplyDuration()
+        limit_seconds = timeout_seconds + MAX_EXTENSION_FACTOR * self._max_deadline_seconds
+        # No step waits longer for a member that would miss the limit too.
+        extended_busy_seconds, extended_transfer_seconds = (
+            min(REPLY_DURATION_FACTOR * seconds, limit_seconds) if seconds < limit_seconds else 0.0
+            for seconds in reply_duration
+        )
+        max_visit_seconds = max(timeout_seconds, extended_busy_seconds, extended_transfer_seconds)
+        timeout_seconds = max(timeout_seconds, extended_busy_seconds)
         if self.is_measured:
-            slack_seconds = max(self._min_deadline_seconds, TIMEOUT_FACTOR * scaled_seconds)
+            slack_seconds = max(
+                self._min_deadline_seconds, TIMEOUT_FACTOR * scaled_seconds, extended_busy_seconds
+            )
             timeout_seconds = min(timeout_seconds, expected_seconds + slack_seconds)
         hedge_factor = LOCAL_HEDGE_FACTOR if is_local else SPLIT_HEDGE_FACTOR
         transfer_seconds = SILENCE_ROUND_TRIP_COUNT * size_factor * round_trip_seconds
@@ -204,6 +242,8 @@ class TimerSettings:
             2 * typical_seconds + MIN_TOLERANCE_SECONDS,
             MAX_ROUND_TRIP_SECONDS + MIN_TOLERANCE_SECONDS + max(self._min_deadline_seconds, typical_seconds),
             typical_seconds,
+            max_visit_seconds,
+            reply_duration.transfer_seconds,
         )
 
 

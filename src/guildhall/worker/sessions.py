@@ -8,13 +8,14 @@ from guildhall.accounting.control.events import NodeDataChanged
 from guildhall.accounting.control.state import ControlState, Member, Node
 from guildhall.config import Disclosure
 from guildhall.ledger.control.lost_certificates import is_lost_certificate
-from guildhall.scheduling.deadlines import PongDelays
+from guildhall.scheduling.deadlines import PongDelays, ReplyDuration
 from guildhall.scheduling.durations import MAX_ROUND_TRIP_SECONDS, NEAR_PING_SECONDS
 from guildhall.transport.tls import PeerIdentity
-from guildhall.wire.agent_messages import Hello, Ping, VisitIdentity
+from guildhall.wire.agent_messages import FirstReply, Hello, Ping, VisitIdentity, VisitReply
 from guildhall.wire.model_messages import ModelDigest
 from guildhall.wire.step_messages import WorkerStatus
 from guildhall.worker.actions import Link, Reject, Send
+from guildhall.worker.reply_durations import LateRequest, ReplyDurations
 
 PING_INTERVAL_SECONDS = 1.0
 MAX_BACKOFF_EXPONENT = 6
@@ -48,6 +49,10 @@ class AgentSession:
     pong_time: float = -math.inf
     # Of its latest pong within NEAR_PING_SECONDS.
     near_pong_time: float = -math.inf
+    # When a slow transfer to or from it last made progress, and when a visit with one last completed.
+    transfer_time: float = -math.inf
+    transfer_end_time: float = -math.inf
+    late_request: LateRequest | None = None
     # How long its latest FirstReply waited in the socket for this process.
     queue_seconds: float = 0.0
     # The timeout of a request that failed. The node is not visited until it answers a ping within that time.
@@ -92,6 +97,9 @@ class AgentSession:
         self.ping_seconds = math.inf
         return self.send_ping(now)
 
+    def record_transfer(self, now: float) -> None:
+        self.transfer_time = now
+
     def find_node(self, control: ControlState) -> Node | None:
         """Return the node that control enrolls under this session's certificate."""
         member = control.members.get(self.peer.member_id)
@@ -114,6 +122,7 @@ class SessionRegistry:
         self._failed_sessions: dict[Link, AgentSession] = {}
         self.member_count = 1
         self.pong_delays = PongDelays()
+        self.reply_durations = ReplyDurations()
         self._pong_delay_seconds = 0.0
         # By member_id, node_id and serial. Only certificates of the agent authority get this far.
         self._refused_certificates: set[tuple[str, str, str]] = set()
@@ -172,11 +181,26 @@ class SessionRegistry:
         if session.link in self.by_link:
             self._failed_sessions[session.link] = session
 
+    def record_reply(self, session: AgentSession, reply: VisitReply, request_time: float, now: float) -> None:
+        """Call this for a reply that its visit uses, or would have used if it had still been open."""
+        seconds, has_transfer = now - request_time, session.transfer_time > request_time
+        busy_seconds = reply.busy_seconds if isinstance(reply, FirstReply) else seconds * (not has_transfer)
+        duration = ReplyDuration(min(busy_seconds, seconds), seconds * has_transfer)
+        self.reply_durations.record_duration(session.peer.member_id, duration)
+
+    def record_late_reply(self, session: AgentSession, reply: VisitReply, now: float) -> None:
+        if (request := session.late_request) and request.key == reply.visit:
+            session.late_request = None
+            self.record_reply(session, reply, request.request_time, now)
+
     def record_pong(
         self, session: AgentSession, send_time: float, now: float, queue_seconds: float = 0.0
     ) -> None:
         """queue_seconds is how long the pong waited in the socket. That wait never causes a hedge."""
         session.ping_seconds = seconds = max(0.0, now - send_time)
+        if send_time < session.transfer_end_time:
+            # It has waited behind a visit's data. A sibling would be no faster, and would need the model.
+            session.ping_seconds = min(seconds, session.least_ping_seconds)
         session.pong_time, session.last_pong_seconds = now, seconds - queue_seconds
         if seconds - queue_seconds < NEAR_PING_SECONDS:
             session.near_pong_time = now
