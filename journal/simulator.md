@@ -85,7 +85,7 @@ With periods, seeds 200,000 to 200,499 had no violation in 28,716 steps and 4,78
 | 7,200,000 to 7,200,999, the same | ec0a1fb5 | Two, which remain |
 
 In seed 7,200,981, a healthy member is skipped as late after the faults. Seed 7,200,576 is an error of the checker: it reconstructs one element of a projected update a rounding unit away from the applied one, and that tensor
-breaks the rules. The applied tensor, which the entry's fingerprint shows whole in this model, passes both rules by the checker's own measure. The two probes' gradients are nearly parallel, which probably amplifies the float32 error.
+breaks the rules. The applied tensor, which the entry's fingerprint shows whole in this model, passes both rules by the checker's own measure. The cause was [the rounding of the probes' gradients](bugs/projected-share-on-rounding-boundary.md).
 The goal was 5,000 seeds without protection. They take about 9 CPU seconds each, and the run was stopped early.
 
 ## The design in release 0.5.0

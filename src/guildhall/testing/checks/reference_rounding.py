@@ -106,12 +106,20 @@ def find_changed_elements(residual: Vector64, alternatives: Sequence[Alternative
 
 
 def round_share(
-    update: Vector64, noise: Vector64, unit: float, relative_margin: float = SHARE_RELATIVE_MARGIN
+    update: Vector64,
+    noise: Vector64,
+    unit: float,
+    relative_margin: float = SHARE_RELATIVE_MARGIN,
+    input_errors: Vector64 | float = 0.0,
 ) -> tuple[Vector64, Alternatives]:
-    """Return a protected update as it is applied. unit is the result of compute_share_unit."""
+    """Return a protected update as it is applied. unit is the result of compute_share_unit.
+
+    input_errors bounds the effect on update of the inputs that its node has received in rounded form.
+    """
     sizes, noise_levels = np.abs(update) / unit, np.rint(noise / unit)
     levels = np.rint(positions := (update + noise) / unit)
     margins = relative_margin * (sizes + np.sqrt(np.square(sizes).mean())) + SHARE_ABSOLUTE_MARGIN
+    margins = margins + input_errors / unit
     indexes = np.flatnonzero(np.abs(positions - levels) > 0.5 - margins)
     levels = levels.clip(noise_levels - MAX_SHARE_UNITS, noise_levels + MAX_SHARE_UNITS)
     return unit * levels, Alternatives(indexes, unit * np.sign(positions - levels)[indexes])

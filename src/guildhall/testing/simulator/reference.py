@@ -35,6 +35,7 @@ from guildhall.testing.checks.reference_training import (
     compute_learning_rate,
     compute_moment_factors,
     compute_score,
+    compute_share_unit,
     count_floor_samples,
     measure_excess,
 )
@@ -43,6 +44,7 @@ from guildhall.testing.simulator.loop import ViolationError
 from guildhall.testing.simulator.model import Floats
 from guildhall.testing.simulator.occurrences import Occurrence, Occurrences
 from guildhall.testing.simulator.rounding import (
+    bound_projection_errors,
     choose_recorded_update,
     compute_visit_gradient,
     list_share_roundings,
@@ -256,16 +258,20 @@ class StepReplay:
             gradient, len(samples), record.batch_size, int(entry["discount"]), floor_count
         )
         noise = optimizer.compute_noise(record, entry, model.NOISE_KEY)
-        if skills := list_projected_skills(member.rules):
-            probes = [
-                ProjectedProbe(self._create_probe(f"{skill}/projection").gradient, False) for skill in skills
-            ]
+        skills = list_projected_skills(member.rules)
+        gradients = [self._create_probe(f"{skill}/projection").gradient for skill in skills]
+
+        def project_update(gradients: list[Floats]) -> Floats:
+            probes = [ProjectedProbe(each, False) for each in gradients]
             deviations = np.sqrt(self._second_moment) + self._policy.epsilon
             projection = ReferenceProjection(probes, self._weights, deviations, model.PARAMETER_SHAPES)
-            update = projection.project_update(update, noise, int(entry["margin_exponent"]))
-        return (
-            list_share_roundings(record, entry, update, noise) if entry["is_protected"] else [update + noise]
-        )
+            return projection.project_update(update, noise, int(entry["margin_exponent"]))
+
+        projected = project_update(gradients) if skills else update
+        if not entry["is_protected"]:
+            return [projected + noise]
+        errors = bound_projection_errors(project_update, gradients) if skills else 0.0
+        return list_share_roundings(projected, noise, compute_share_unit(record, entry), errors)
 
     def _evaluate_rules(self, member: _Member, samples: Batch, update: Floats, margin: float) -> Status:
         task_names = [model.TASKS[index].name for index in samples.tasks]
