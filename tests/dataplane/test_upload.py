@@ -1,5 +1,5 @@
 import dataclasses
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -90,6 +90,24 @@ async def test_error_of_the_replicas_is_returned(error_type):
 
     assert type(create_named_error(result.error_name, "")) is error_type
     assert (result.error_message, result.incarnations) == ("cause", {})
+
+
+@pytest.mark.parametrize("error_type", [MemoryError, OSError, KeyError])
+@pytest.mark.parametrize("fails_in_encoding", [False, True])
+@run_async
+async def test_unexpected_error_is_returned_as_one_that_another_worker_may_not_have(
+    monkeypatch, error_type, fails_in_encoding
+):
+    replicas = AsyncMock(**{"store_payloads.side_effect": error_type("cause")})
+    if fails_in_encoding:
+        monkeypatch.setattr(
+            "guildhall.dataplane.upload.encode_weights", Mock(side_effect=error_type("cause"))
+        )
+
+    result = await store_two_steps(create_models(), replicas)
+
+    assert type(create_named_error(result.error_name, "")) is UnavailableError
+    assert f"{error_type.__name__}('cause')" in result.error_message
 
 
 def test_only_models_before_the_oldest_version_are_released():
