@@ -56,7 +56,7 @@ Training resumes for at least 200 steps when something changes that can improve 
 - The operator [changes the model](../docs/models.md#change-the-model) or the training policy, or runs `guildhall training resume`.
 
 Training waits for no other member, because a step [counts toward pay](../docs/pay.md#settlement-rules) only as far as it applied samples.
-Single steps also run during a pause: when 256 changes wait to be recorded, and to try a connected member whose visits have been failing, once an hour and when one of its agents reconnects.
+Single steps also run during a pause: when 256 changes wait to be recorded, and to try a connected member whose visits have been failing, once an hour, when one of its agents reconnects, and [when it answers pings again](bugs/returned-member-does-not-resume.md).
 
 To train without end, run
 `guildhall training policy pause_on_convergence=false`. A cooperative that a release before 0.3.0 created starts with that value.

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, Status, create_entries
-from guildhall.orchestrator.membership import RETRY_INTERVAL_SECONDS
+from guildhall.orchestrator.membership import MAX_RETURN_COUNT, RETRY_INTERVAL_SECONDS
 from tests.orchestrator.test_plans import NOW, apply_changes, create_membership
 
 
@@ -32,6 +32,26 @@ def test_failing_member_is_tried_again_after_the_interval_or_a_reconnection(reas
     assert membership.list_available_members(NOW) == {0}
     report_nodes(membership, 0, 2)
     assert membership.list_available_members(NOW) == {0, 1}
+
+
+def test_late_member_is_tried_again_when_it_answers_pings_unless_it_always_fails():
+    membership = create_membership(["members"] * 2)
+    status = membership.pool.statuses["worker"]
+    remaining_ids = status.ready_member_ids - {membership.table.members[1].member_id}
+
+    def fail_and_return():
+        skip_second_member(membership, Reason.LATE)
+        for ready_ids in remaining_ids, status.ready_member_ids:
+            assert membership.list_available_members(NOW) == {0}
+            membership.pool.record_status("worker", replace(status, ready_member_ids=ready_ids), 0, NOW)
+            membership.get_pause_reason(NOW)
+        return 1 in membership.list_available_members(NOW)
+
+    assert [fail_and_return() for _ in range(MAX_RETURN_COUNT + 1)] == [True] * MAX_RETURN_COUNT + [False]
+    entries = create_entries(2)
+    entries["member_index"], entries["status"] = (0, 1), Status.APPLIED
+    membership.record_entries(entries, NOW)
+    assert fail_and_return()
 
 
 @pytest.mark.parametrize("reason", [Reason.NOT_DUE, Reason.PROFILE_COST, Reason.ABSENT, Reason.NO_CUSTODIAN])

@@ -1,6 +1,7 @@
 """The workers of one epoch, with their control state, routes and members. No I/O."""
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -32,6 +33,9 @@ REBALANCE_INTERVAL_SECONDS = 1.0
 MAX_INVALID_UPDATE_COUNT = 64
 # During a pause on convergence, a member whose visits fail is tried this often, and when a node connects.
 RETRY_INTERVAL_SECONDS = 3600.0
+# It is also tried when it answers pings again, but only this many times in a row, because a node that
+# answers only pings returns after every failure.
+MAX_RETURN_COUNT = 4
 # The leader sees without a step when these end.
 _UNAVAILABLE_REASONS = (
     Reason.ABSENT,
@@ -73,6 +77,8 @@ class Membership:
         self.can_contribute = np.zeros(0, bool)
         # By member index: when its visit last failed, unless one of its nodes has connected since.
         self._failure_times: dict[int, float] = {}
+        # By member index: how often a return has ended that, since the member last took part.
+        self._return_counts = Counter[int]()
         self._connected_node_indexes = frozenset[int]()
         self._reported_node_indexes: list[frozenset[int]] = []
         # Since the nodes or the control state last changed.
@@ -177,6 +183,9 @@ class Membership:
         skipped = entries[entries["status"] == Status.SKIPPED]
         has_failed = ~np.isin(skipped["reason"], UNSCHEDULED_REASONS + _UNAVAILABLE_REASONS)
         self._failure_times |= dict.fromkeys(skipped["member_index"][has_failed].tolist(), now)
+        if self._return_counts:
+            for index in entries["member_index"][entries["status"] != Status.SKIPPED].tolist():
+                del self._return_counts[index]
         indexes, is_invalid = entries["member_index"], entries["reason"] == Reason.INVALID
         self._invalid_counts[indexes[is_invalid]] += 1
         self._invalid_counts[indexes[~is_invalid & (entries["sample_count"] > 0)]] = 0
@@ -214,7 +223,13 @@ class Membership:
             self._reported_node_indexes, self._connected_node_indexes = reported, node_indexes
         self.nodes = self._status_reader.find_ready_nodes(self.control, statuses, session_key)
         self.visit_quotas = self.table.quotas * (self.table.intervals > 0)
+        could_contribute = self.can_contribute
         self.can_contribute = plan_noise(self.nodes, self.visit_quotas > 0).can_contribute
+        has_returned = self.can_contribute[: len(could_contribute)] & ~could_contribute
+        for index in self._failure_times.keys() & np.flatnonzero(has_returned).tolist():
+            if self._return_counts[index] < MAX_RETURN_COUNT:
+                self._return_counts[index] += 1
+                del self._failure_times[index]
         self._invalid_counts = np.zeros_like(self.visit_quotas)
         self._node_pause_reason = self._describe_missing_nodes(self.table.quotas > 0)
 
