@@ -58,7 +58,7 @@ def assert_quality_spans_the_upgrade(release, client):
     assert any(point.version <= release.model_version for point in points) == (release.format_version >= 3)
     for point in points:
         has_metrics = {quality.metric is not None for quality in point.tasks.values()}
-        assert has_metrics == {point.version > release.model_version}
+        assert has_metrics == {release.format_version >= 5 or point.version > release.model_version}
 
 
 def assert_entry_verifies(cluster, member_id, step):
@@ -128,7 +128,7 @@ def test_released_cluster_opens_whole_and_continues(release, cluster, tmp_path):
     )
     agent_config = load_config(cluster.get_config_path("open-node-0"), AgentConfig)
     answer = send_released_hello(release, agent_config)
-    assert "upgrade Guildhall on the node to release 0.5.0" in answer["reason"]
+    assert "upgrade Guildhall on the node to release 0.6.0" in answer["reason"]
 
 
 def test_replica_refuses_records_of_a_later_release_without_a_write(cluster):

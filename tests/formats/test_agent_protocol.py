@@ -31,7 +31,7 @@ def test_handshake_of_a_released_agent_decodes_and_suits_that_agent(release, nam
     assert type(message).__name__ == name
     assert frame[:5] == released_frame[:1] + (len(frame) - 5).to_bytes(4, "big")
     if name == "Hello":
-        assert message.message_version == 0
+        assert message.message_version == (5 if release.format_version == 5 else 0)
     else:
         assert fields == released_fields
 

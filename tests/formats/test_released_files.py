@@ -55,14 +55,15 @@ from tests.support.released import (
     RELEASE_0_2,
     RELEASE_0_3,
     RELEASE_0_4,
+    RELEASE_0_5,
     RELEASES,
     assert_released_values,
 )
 
-EVENT_TYPE_COUNTS = {RELEASE_0_1: 14, RELEASE_0_2: 23, RELEASE_0_3: 24, RELEASE_0_4: 24}
-ASSET_COUNTS = {RELEASE_0_1: 4, RELEASE_0_2: 10, RELEASE_0_3: 10, RELEASE_0_4: 10}
+EVENT_TYPE_COUNTS = {RELEASE_0_1: 14, RELEASE_0_2: 23, RELEASE_0_3: 24, RELEASE_0_4: 24, RELEASE_0_5: 25}
+ASSET_COUNTS = {RELEASE_0_1: 4, RELEASE_0_2: 10, RELEASE_0_3: 10, RELEASE_0_4: 10, RELEASE_0_5: 12}
 # The step of a model change has no fingerprints.
-MODEL_CHANGE_COUNTS = {RELEASE_0_1: 0, RELEASE_0_2: 1, RELEASE_0_3: 1, RELEASE_0_4: 1}
+MODEL_CHANGE_COUNTS = {RELEASE_0_1: 0, RELEASE_0_2: 1, RELEASE_0_3: 1, RELEASE_0_4: 1, RELEASE_0_5: 1}
 
 # A direct parameter would replace the release fixture without finalizing it, so that directory and records
 # could keep the files of the other release.

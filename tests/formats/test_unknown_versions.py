@@ -52,7 +52,7 @@ OPEN_RECORDS_FILE = "store/segments/00000002/records"
 
 @contextlib.contextmanager
 def expect_refusal(
-    directory, pattern=r"format_version=9, but this release reads up to format_version=[1-5];"
+    directory, pattern=r"format_version=9, but this release reads up to format_version=[1-6];"
 ):
     files = read_files(directory)
     with pytest.raises(UnsupportedFormatError, match=pattern):

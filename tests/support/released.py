@@ -73,7 +73,8 @@ RELEASE_0_1 = Release("0.1.0", format_version=1)
 RELEASE_0_2 = Release("0.2.0", format_version=2)
 RELEASE_0_3 = Release("0.3.0", format_version=3)
 RELEASE_0_4 = Release("0.4.0", format_version=4)
-RELEASES = (RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4)
+RELEASE_0_5 = Release("0.5.0", format_version=5)
+RELEASES = (RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4, RELEASE_0_5)
 
 
 def list_cases(name):

@@ -68,7 +68,7 @@ def test_agent_of_another_release_is_refused_with_the_release_of_the_service(fie
 
     (action,) = create_admission().admit_agent(session, create_model_control(UNSET))
 
-    assert isinstance(action, Reject) and "release 0.5.0" in action.reason
+    assert isinstance(action, Reject) and "release 0.6.0" in action.reason
 
 
 @pytest.mark.xfail(strict=True, reason="a model that an earlier release recorded has no precise_output")

@@ -108,7 +108,7 @@ ENTRY_DTYPE = np.dtype(
     ]
 )
 # Each version appended columns to those of the previous one.
-_LAST_COLUMNS = {2: "is_migrated", 3: "is_protected", 4: "norm_discount"}
+_LAST_COLUMNS = {2: "is_migrated", 3: "is_protected", 4: "norm_discount", 5: "margin_exponent"}
 _DTYPES_BY_VERSION = {
     version: np.dtype(ENTRY_DTYPE.descr[: (ENTRY_DTYPE.names or ()).index(name) + 1])
     for version, name in _LAST_COLUMNS.items()
@@ -132,6 +132,7 @@ _VERSION_1_DTYPE = np.dtype(
 )
 # The value of a later column in version 1 entries, if it is not zero.
 _VERSION_1_VALUES: dict[str, float] = {"is_migrated": 1}
+_FIRST_VERSION_WITH_PLANES = 5
 _MAGIC = b"GHE"
 _HEADER = _MAGIC + bytes([ENTRIES_FORMAT.version])
 
@@ -166,8 +167,8 @@ def decode_entries(data: bytes) -> Entries:
     if data.startswith(_MAGIC) and len(data) >= len(_HEADER):
         version = data[len(_MAGIC)]
         ENTRIES_FORMAT.check_version(version)
-        if version == ENTRIES_FORMAT.version:
-            return _decode_planes(data[len(_HEADER) :])
+        if version >= _FIRST_VERSION_WITH_PLANES:
+            return _decode_planes(data[len(_HEADER) :], _DTYPES_BY_VERSION.get(version, ENTRY_DTYPE))
         return _decode_columns(data[len(_HEADER) :], _DTYPES_BY_VERSION.get(version, _VERSION_1_DTYPE))
     entries = _decode_columns(data, _VERSION_1_DTYPE)
     for name, value in _VERSION_1_VALUES.items():
@@ -175,13 +176,15 @@ def decode_entries(data: bytes) -> Entries:
     return entries
 
 
-def _decode_planes(data: bytes) -> Entries:
+def _decode_planes(data: bytes, stored_dtype: np.dtype[np.void]) -> Entries:
     try:
-        planes = np.frombuffer(zstandard.decompress(data), np.uint8).reshape(ENTRY_DTYPE.itemsize, -1)
+        planes = np.frombuffer(zstandard.decompress(data), np.uint8).reshape(stored_dtype.itemsize, -1)
     # A damaged header can declare any size.
     except (zstandard.ZstdError, MemoryError, ValueError) as error:
         raise IntegrityError(f"entries cannot be decoded: {error}") from error
-    return planes.T.flatten().view(ENTRY_DTYPE)
+    rows = np.zeros((planes.shape[1], ENTRY_DTYPE.itemsize), np.uint8)
+    rows[:, : stored_dtype.itemsize] = planes.T
+    return rows.ravel().view(ENTRY_DTYPE)
 
 
 def _decode_columns(data: bytes, stored_dtype: np.dtype[np.void]) -> Entries:

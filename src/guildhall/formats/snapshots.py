@@ -90,7 +90,8 @@ def _decompress_document(frames: Frames) -> bytes:
 
 
 def _migrate_snapshot(snapshot: Fields, version: int) -> None:
-    migrate_policy(snapshot["control"], version)
+    if version < _FIRST_VERSION_WITH_CONTROL_FRAME:
+        migrate_policy(snapshot["control"], version)
     if version == 4:
         progress = snapshot["progress"]
         absences = progress["attendance"]["absences"]

@@ -2,7 +2,7 @@
 
 Release 0.1.0 wrote version 1 of each. Release 0.2.0 wrote version 2, or 1 of a new or unchanged format.
 Release 0.3.0 wrote at most version 3, and version 1 of the etcd bootstrap. Release 0.4.0 wrote at most
-version 4.
+version 4, and release 0.5.0 at most version 5.
 """
 
 from dataclasses import dataclass
@@ -30,23 +30,23 @@ class StoredFormat:
             )
 
 
-RECORD_FORMAT = StoredFormat("step record", 5)
-ENTRIES_FORMAT = StoredFormat("entry table", 5)
-CHECKPOINT_FORMAT = StoredFormat("checkpoint", 5)
-SNAPSHOT_FORMAT = StoredFormat("snapshot", 5)
-EVENT_FORMAT = StoredFormat("control event", 5)
+RECORD_FORMAT = StoredFormat("step record", 6)
+ENTRIES_FORMAT = StoredFormat("entry table", 6)
+CHECKPOINT_FORMAT = StoredFormat("checkpoint", 6)
+SNAPSHOT_FORMAT = StoredFormat("snapshot", 6)
+EVENT_FORMAT = StoredFormat("control event", 6)
 FRAME_FORMAT = StoredFormat("storage frame", 1)
 BALANCES_FORMAT = StoredFormat("balance table", 2)
-MEMBER_INDEX_FORMAT = StoredFormat("member index", 5)
+MEMBER_INDEX_FORMAT = StoredFormat("member index", 6)
 BATCH_FORMAT = StoredFormat("batch", 1)
 # Stored in the head, which every process decodes before it uses or writes another key.
-ETCD_VALUES_FORMAT = StoredFormat("the ledger in etcd", 5)
+ETCD_VALUES_FORMAT = StoredFormat("the ledger in etcd", 6)
 BOOTSTRAP_FORMAT = StoredFormat("etcd bootstrap", 2)
 # Increment this with any format that a replica stores, so that an earlier release refuses to start.
-REPLICA_DIRECTORY_FORMAT = StoredFormat("replica directory", 5)
+REPLICA_DIRECTORY_FORMAT = StoredFormat("replica directory", 6)
 GENESIS_FILE_FORMAT = StoredFormat("genesis file", 1)
-BACKUP_FORMAT = StoredFormat("backup", 5)
-EXPORT_FORMAT = StoredFormat("export", 5)
+BACKUP_FORMAT = StoredFormat("backup", 6)
+EXPORT_FORMAT = StoredFormat("export", 6)
 INDEX_FORMAT = StoredFormat("dataset index", 5)
 CONFIG_FORMAT = StoredFormat("configuration file", 3)
 HOST_DIRECTORY_FORMAT = StoredFormat("host directory", 2)

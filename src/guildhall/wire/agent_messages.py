@@ -25,8 +25,8 @@ from guildhall.wire.trial_messages import TrialMeasurement, TrialQuery
 
 # An agent and a worker must have the same version, which MESSAGE_RELEASE introduced. Every field that is
 # added to Hello or Route needs a default, so that the receiver can name a mismatch.
-MESSAGE_VERSION = 5
-MESSAGE_RELEASE = "0.5.0"
+MESSAGE_VERSION = 6
+MESSAGE_RELEASE = "0.6.0"
 # Long, because thousands of connections carry heartbeats and visit timers detect failures sooner.
 AGENT_IDLE_TIMEOUT_SECONDS = 40.0
 Digest = Annotated[str, Meta(max_length=128, pattern=r"^[0-9A-Za-z:._-]*\Z")]

@@ -11,9 +11,9 @@ class WireProtocol:
 
 # This frame version never changes, so that an outdated agent can read its Rejection. See MESSAGE_VERSION.
 AGENT_PROTOCOL = WireProtocol("agent-worker", 1)
-ORCHESTRATOR_PROTOCOL = WireProtocol("orchestrator-worker", 5)
-PEER_PROTOCOL = WireProtocol("worker-worker", 5)
-CUSTODIAN_PROTOCOL = WireProtocol("worker-custodian", 3)
+ORCHESTRATOR_PROTOCOL = WireProtocol("orchestrator-worker", 6)
+PEER_PROTOCOL = WireProtocol("worker-worker", 6)
+CUSTODIAN_PROTOCOL = WireProtocol("worker-custodian", 4)
 # Increment both with REPLICA_DIRECTORY_FORMAT, so that a replica of an earlier release receives no data.
-REPLICA_PROTOCOL = WireProtocol("replica", 5)
-GUARD_PROTOCOL = WireProtocol("etcd guard", 5)
+REPLICA_PROTOCOL = WireProtocol("replica", 6)
+GUARD_PROTOCOL = WireProtocol("etcd guard", 6)
