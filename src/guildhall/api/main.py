@@ -16,6 +16,7 @@ from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.etcd.client.local_reads import LocalReadClient
 from guildhall.ledger.months.month_history import prepare_month_histories
 from guildhall.ledger.request_cost import MeteredExecutor
+from guildhall.system.auxiliary_tasks import run_auxiliary_task
 from guildhall.system.metrics import start_metrics_server
 from guildhall.system.runtime import configure_process, run_until_signal, unmap_freed_buffers
 from guildhall.transport.certificates import Authority
@@ -41,11 +42,16 @@ async def serve_api(config: ApiConfig, tracker: ConfigurationTracker) -> None:
         asyncio.TaskGroup() as tasks,
     ):
         services = Services(ledger, tracker, agent_authority)
-        tasks.create_task(services.monitor.poll_replicas())
-        tasks.create_task(services.monitor.poll_leader())
-        tasks.create_task(services.signer.sign_periodically())
-        tasks.create_task(services.webhooks.send_periodically())
-        tasks.create_task(prepare_month_histories(ledger.store, ledger.replicas, ledger.metadata.read_view))
+        for run_task in (
+            services.monitor.poll_replicas,
+            services.monitor.poll_leader,
+            services.signer.sign_periodically,
+            services.webhooks.send_periodically,
+            functools.partial(
+                prepare_month_histories, ledger.store, ledger.replicas, ledger.metadata.read_view
+            ),
+        ):
+            tasks.create_task(run_auxiliary_task(run_task))
         NODE_EXPIRY.set_function(lambda: get_earliest_node_expiry(ledger.metadata.latest_view))
         app = create_app(services)
         # A full garbage collection of the objects from start-up would delay every pending request.

@@ -14,6 +14,7 @@ from guildhall.ledger.etcd.supervisor.runner import EtcdSupervisor
 from guildhall.ledger.replica.server import ReplicaServer
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.upgrade import upgrade_data_directory
+from guildhall.system.auxiliary_tasks import run_auxiliary_task
 from guildhall.system.exception_groups import raise_first_error
 from guildhall.system.metrics import start_metrics_server
 from guildhall.system.runtime import configure_process, run_until_signal, trim_heap_periodically
@@ -49,5 +50,5 @@ async def _serve_ledger(config: LedgerConfig, tracker: ConfigurationTracker) -> 
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(server.run(server.endpoint.port))
                 tasks.create_task(supervisor.run())
-                tasks.create_task(ledger.treasury.run_calendar())
+                tasks.create_task(run_auxiliary_task(ledger.treasury.run_calendar))
                 tasks.create_task(trim_heap_periodically())

@@ -49,6 +49,8 @@ class WebhookSender:
         self._delivery_limit = asyncio.Semaphore(delivery.MAX_CONCURRENT_DELIVERIES)
 
     async def send_periodically(self) -> None:
+        # After a failure, deliveries were cancelled before they had started.
+        self._busy_member_ids.clear()
         async with asyncio.TaskGroup() as tasks:
             while True:
                 with contextlib.suppress(GuildhallError):
@@ -112,6 +114,9 @@ class WebhookSender:
                 await self._deliver_events(member_id, outbox, revision)
         except GuildhallError as error:
             logger.warning("cannot store the webhook events of member_id=%s: %s", member_id, error)
+        except Exception:
+            # It would cancel the other members' deliveries.
+            logger.exception("the deliveries of member_id=%s failed", member_id)
         finally:
             self._busy_member_ids.remove(member_id)
 

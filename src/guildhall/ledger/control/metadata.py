@@ -87,8 +87,11 @@ class _LogState(Struct, frozen=True):
     calendar_revision: int = 0
     settlement_digests: dict[str, keys.SettlementDigest] = {}
 
-    def apply_result(self, result: TransactionResult) -> "_LogState | None":
-        """result has the view read after this state's sequence. Return None after a trim or a restore."""
+    def apply_result(self, result: TransactionResult, *, has_calendar_reads: bool) -> "_LogState | None":
+        """result has the view read after this state's sequence. Return None after a trim or a restore.
+
+        has_calendar_reads says whether it has all of _CALENDAR_READS. A guard can read keys.CALENDAR alone.
+        """
         events = control_log.decode_events(result)
         sequence = keys.decode_number(result, keys.SEQUENCE)
         generation = get_generation(keys.decode_number(result, keys.EPOCH))
@@ -103,7 +106,7 @@ class _LogState(Struct, frozen=True):
             next_step=keys.decode_number(result, keys.NEXT_STEP),
             pending_events=known_events[len(known_events) - pending_count :],
         )
-        if stored := result.values.get(keys.CALENDAR):
+        if has_calendar_reads and (stored := result.values.get(keys.CALENDAR)):
             key_values = {key: each.value for key, each in result.values.items()}
             return replace(
                 state,
@@ -243,7 +246,7 @@ class MetadataStore:
             result = await self._store.run_transaction(
                 [is_calendar_unchanged], reads, [*reads, *_CALENDAR_READS]
             )
-            if state := state.apply_result(result):
+            if state := state.apply_result(result, has_calendar_reads=not result.succeeded):
                 self._keep_newer_state(state, previous_state)
                 if not state.calendar.is_ending:
                     return state, result
@@ -281,7 +284,7 @@ class MetadataStore:
                 _combine_guards([append.guard for append in accepted.values()]),
             )
             self._recent_step_slack = keys.decode_number(result, keys.NEXT_STEP) - state.next_step
-            if state := state.apply_result(result):
+            if state := state.apply_result(result, has_calendar_reads=False):
                 self._keep_newer_state(state, previous_state)
             # A refusal can depend on an earlier change of the batch, so it is final only after the append.
             if events is not None:
