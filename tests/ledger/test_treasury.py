@@ -1,10 +1,12 @@
 import asyncio
+import itertools
 from datetime import datetime
 
 import pytest
 
 from guildhall.accounting.control.events import MemberAdmitted, MemberRemoved
 from guildhall.accounting.control.months import Month, get_month_of_step
+from guildhall.config.cluster import ClusterConfiguration
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from tests.support.coroutines import run_async
 from tests.support.faulty_store import FAULTS, InterleavingStore, retry_until_available
@@ -16,6 +18,11 @@ async def create_ledger(seed=0):
     await ledger.commit_step({"alder": 40, "birch": 10, "cedar": 5})
     await ledger.commit_step({"alder": -10, "cedar": -9})
     return ledger
+
+
+def create_configuration(voters, joint_voters=()):
+    voters, joint_voters = (tuple(f"ledger-{index}" for index in each) for each in (voters, joint_voters))
+    return ClusterConfiguration(replicas=(), voters=voters, joint_voters=joint_voters)
 
 
 async def read_months(ledger):
@@ -182,6 +189,24 @@ async def test_calendar_needs_a_majority_of_clocks(
     ]
     await asyncio.gather(*(ledger.create_treasury().end_elapsed_months() for _ in range(3)))
     assert (await ledger.metadata.read_view()).open_month == expected_open_month
+
+
+@pytest.mark.parametrize(
+    ("voters", "joint_voters"),
+    [((0, 1, 2), ()), ((0, 1, 2), (0, 1, 3)), ((0, 1, 2), (0, 1, 2, 3, 4)), ((0, 1, 2, 3, 4), ())],
+)
+@run_async
+async def test_month_ends_exactly_if_the_replicas_past_its_end_can_commit(voters, joint_voters):
+    configuration = create_configuration(voters, joint_voters)
+    end_time = datetime.fromisoformat("2027-02-01T00:00Z").timestamp()
+    for clock_times in itertools.product((end_time, None), repeat=5):
+        ledger = MemoryLedger()
+        ledger.replicas.tracker.configuration, ledger.replicas.clock_times = configuration, clock_times
+        await ledger.treasury.end_elapsed_months()
+
+        names = [f"ledger-{index}" for index, clock_time in enumerate(clock_times) if clock_time]
+        has_ended = (await ledger.metadata.read_view()).open_month == "2027-02"
+        assert has_ended == configuration.has_majority(names), names
 
 
 @run_async

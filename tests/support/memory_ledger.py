@@ -34,13 +34,18 @@ FINGERPRINTER = Fingerprinter(7, PARAMETER_COUNT)
 VALIDATION_SET = b"validation set"
 
 
+def _has_majority(names):
+    """MemoryReplicas has three clocks, and its writes return no acknowledgements."""
+    return names == {} or len(names) >= 2
+
+
 class VersionTracker:
     """Follows the configuration's version, and accepts a write without acknowledgements."""
 
-    configuration = SimpleNamespace(version=0, has_majority=lambda _: True)
+    configuration = SimpleNamespace(version=0, has_majority=_has_majority)
 
     def update_configuration(self, configuration):
-        self.configuration = SimpleNamespace(version=configuration.version, has_majority=lambda _: True)
+        self.configuration = SimpleNamespace(version=configuration.version, has_majority=_has_majority)
 
 
 class MemoryReplicas:

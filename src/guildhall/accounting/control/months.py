@@ -53,13 +53,10 @@ def get_calendar_month(unix_time: float, time_zone: str) -> str:
     return datetime.fromtimestamp(unix_time, load_time_zone(time_zone)).strftime("%Y-%m")
 
 
-def has_calendar_month_ended(
-    month: str, time_zone: str, clock_times: Sequence[float], quorum_size: int
-) -> bool:
-    """Return whether at least quorum_size of the Unix times in clock_times are past the end of month."""
+def has_calendar_month_ended(month: str, time_zone: str, clock_time: float) -> bool:
+    """Return whether the Unix time clock_time is past the end of month."""
     year, number = parse_month(get_next_month(month))
-    end_time = datetime(year, number, 1, tzinfo=load_time_zone(time_zone)).timestamp()
-    return sum(clock_time >= end_time for clock_time in clock_times) >= quorum_size
+    return clock_time >= datetime(year, number, 1, tzinfo=load_time_zone(time_zone)).timestamp()
 
 
 def find_month(months: Sequence[Month], month: str) -> Month | None:

@@ -34,7 +34,6 @@ from guildhall.accounting.pay.settlement import (
 )
 from guildhall.accounting.pay.valuation import RULE_VERSION, list_rule_versions
 from guildhall.accounting.records import decode_record_header
-from guildhall.config.cluster import get_majority_size
 from guildhall.errors import ConflictError, NotFoundError, RateLimitError, UnavailableError
 from guildhall.ledger.control.metadata import LedgerView, MetadataStore
 from guildhall.ledger.keyspace import keys
@@ -98,7 +97,7 @@ class Treasury:
             await start_month_end(self._store, view.months)
 
     async def end_elapsed_months(self) -> None:
-        """End each month whose own calendar end has passed on a majority of the replicas' clocks.
+        """End each month whose own calendar end has passed on the clocks of replicas that can commit.
 
         A restored ledger waits for reconcile_payments, so that lost pay rules can still be scheduled.
         """
@@ -106,9 +105,16 @@ class Treasury:
         if view.control.restore.needs_reconciliation:
             return
         statuses = await self._replicas.get_statuses()
-        clock_times = [status.clock_time for status in statuses.values() if status is not None]
+        clock_times = {name: status.clock_time for name, status in statuses.items() if status is not None}
         time_zone = view.control.manifest.time_zone
-        while has_calendar_month_ended(view.open_month, time_zone, clock_times, get_majority_size(statuses)):
+
+        def has_ended(month: str) -> bool:
+            names = [
+                name for name, now in clock_times.items() if has_calendar_month_ended(month, time_zone, now)
+            ]
+            return self._replicas.tracker.configuration.has_majority(names)
+
+        while has_ended(view.open_month):
             ended = await self.end_month(view.open_month)
             logger.info("month=%s ended at end_step=%s", ended.month, ended.end_step)
             view = await self._metadata.read_view()
@@ -122,9 +128,7 @@ class Treasury:
                 # Completes an end_month that was interrupted.
                 await self._adopt_due_pay_rules(view)
                 # Every replica runs this loop, so only those whose own month has ended poll the clocks.
-                if has_calendar_month_ended(
-                    view.open_month, view.control.manifest.time_zone, [time.time()], 1
-                ):
+                if has_calendar_month_ended(view.open_month, view.control.manifest.time_zone, time.time()):
                     await self.end_elapsed_months()
             except UnavailableError as error:
                 logger.debug("calendar check failed: %s", error)
