@@ -188,6 +188,10 @@ class Pong(Message, frozen=True):
     send_time: Seconds
 
 
+class Receiving(Message, frozen=True):
+    """Repeated while frames reach the agent slowly. A Ping waits behind them."""
+
+
 class Route(Message, frozen=True, omit_defaults=True):
     """The workers to stay connected to. Empty while the worker does not know them."""
 
@@ -304,5 +308,5 @@ VisitReply = (
     | InputsMissing
     | VisitFailed
 )
-MessageFromAgent = Hello | VisitReply | Pong | TrialReply
+MessageFromAgent = Hello | VisitReply | Pong | Receiving | TrialReply
 MessageToAgent = Route | Rejection | VisitRequest | ModelUpdate | Ping | TrialRequest
