@@ -270,6 +270,23 @@ def test_relaxation_is_signed_in_the_browser_and_accepted_by_the_node(
     assert key_input.evaluate("input => input.files.length") == 0
 
 
+def test_new_rule_is_saved_before_the_page_asks_for_a_key(cluster, clients, page):
+    member_id, client = "member-002", clients["member-002"]
+    edit_profile(clients, member_id, [MaxUpdateNorm(1000)])
+    sign_in(cluster, page, member_id)
+    press_button(page, "Remove: No update may have a size")
+    add_rule(page, "Do not use our examples of a task", "task", "sentiment")
+    press_button(page, "Review and apply")
+    press_button(page, re.compile("^Apply$"))
+    expect(page.locator("#review-status")).to_contain_text("The changes above are not made")
+    expect(page.locator("#review-rules")).to_contain_text(re.compile("remove these.*size.*stay.*sentiment"))
+    assert client.get_profile(member_id).rules == (MaxUpdateNorm(1000), ExcludeTask("sentiment"))
+    choose_file(page.get_by_label("Signing key file"), find_key_file(cluster, member_id))
+    press_button(page, "Sign and apply")
+    expect(page.locator("#apply-status")).to_contain_text("Saved as version")
+    assert client.get_profile(member_id).rules == (ExcludeTask("sentiment"),)
+
+
 def add_hidden_rule(context):
     context["terms"]["rules"].append({"type": "deny_all"})
 

@@ -14,6 +14,7 @@ from tests.support.api import assert_problem, create_headers, send_request
 from tests.support.waiting import wait_until
 
 PROFILE_PATH = "/v1/members/member-000/profile"
+NORM_RULE = {"type": "max_update_norm", "limit": 1}
 
 
 @pytest.fixture(scope="module")
@@ -35,7 +36,7 @@ def token(cluster):
         (b'{"base_version": 0, "rules": [{"type": "max_update_norm", "limit": 1e999}]}', "limit"),
         (b'{"base_version": 0, "rules": [{"type": "max_skill_gain", "skill": "\xff"}]}', "UTF-8"),
         (b'{"base_version": 0, "rules": [{"type": "max_skill_gain", "skill": "absent"}]}', "skill='absent'"),
-        (json.dumps({"base_version": 0, "rules": [{"type": "deny_all"}] * 33}).encode(), "length <= 32"),
+        (json.dumps({"base_version": 0, "rules": [NORM_RULE] * 33}).encode(), "rule_count=33"),
         (b'{"base_version": 0, "rules": [{"limit": ' + b"[" * 60000, "ProfileEdit"),
     ],
     ids=lambda value: value if isinstance(value, str) else "body",

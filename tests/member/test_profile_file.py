@@ -76,7 +76,7 @@ INVALID_TEXTS = {
     "line 5": TEXT.replace(HEADER, HEADER + "rules = []\n"),
     "'deny-all'": TEXT.replace("deny_all", "deny-all"),
     "rules[0].limit": TEXT.replace("0.5", "nan"),
-    "length <= 32": TEXT + '[[rules]]\ntype = "deny_all"\n' * 31,
+    "length <= 128": TEXT + '[[rules]]\ntype = "deny_all"\n' * 127,
     "nested too deeply": "rules = " + "[" * 5000,
     "may have 65536": TEXT + "#" * 70_000,
 }

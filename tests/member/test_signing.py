@@ -7,10 +7,10 @@ from msgspec import UNSET
 
 from guildhall.accounting.control.enforced_profiles import accept_claim
 from guildhall.accounting.control.member_keys import ProfileTerms
-from guildhall.accounting.profiles import DenyAll, MaxUpdateNorm, Profile, list_relaxed_rules
+from guildhall.accounting.profiles import MaxUpdateNorm, Profile, list_relaxed_rules
 from guildhall.client import Client
 from guildhall.client.key_files import write_key
-from guildhall.errors import ConflictError, PermissionDeniedError
+from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError
 from guildhall.member.pinning import fetch_profile
 from guildhall.schemas import ProfileReceipt, SigningContext
 from guildhall.transport.certificates import Authority
@@ -37,6 +37,8 @@ class MockClient(Client):
     def _call(self, method, path, response_type, body=None, *arguments, **query):
         if method == "GET":
             return Profile(1, self.shown_rules) if response_type is Profile else create_context(*self.rules)
+        if body.adds_only:
+            raise InvalidInputError("this service adds no rule")
         if body.signed_profile is UNSET and list_relaxed_rules(self.rules, body.rules):
             raise PermissionDeniedError("needs the signing key")
         self.accepted_edits.append(body)
@@ -54,18 +56,6 @@ def test_service_that_hides_a_rule_gets_no_signature_from_a_program_that_adds_on
         client.shown_rules = client.rules
         client.edit_profile("alder", client.get_profile("alder").version, [NEW_RULE])
         assert client.accepted_edits[0].signed_profile.decode_statement().rules == (NEW_RULE,)
-
-
-def test_deny_all_without_the_signing_key_keeps_the_other_rules(tmp_path):
-    with MockClient(tmp_path, (TASK_RULE,), (TASK_RULE,)) as client:
-        with pytest.raises(PermissionDeniedError, match="needs the signing key"):
-            client.edit_profile("alder", 1, [NEW_RULE])
-        client.edit_profile("alder", 1, [DenyAll()])
-        assert [edit.rules for edit in client.accepted_edits] == [(TASK_RULE, DenyAll())]
-
-        client.rules = (TASK_RULE, DenyAll())
-        with pytest.raises(PermissionDeniedError, match="needs the signing key"):
-            client.edit_profile("alder", 1, [DenyAll()])
 
 
 def test_node_that_is_pinned_while_a_probe_is_outdated_accepts_its_replacement():

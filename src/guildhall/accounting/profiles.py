@@ -9,7 +9,9 @@ from msgspec.structs import asdict, force_setattr
 
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Identifier
+from guildhall.errors import InvalidInputError
 
+# deny_all does not count.
 MAX_RULE_COUNT = 32
 # Appended to a skill's name, these name the two parts of its probe. No identifier contains a slash.
 PROJECTION_SUFFIX = "/projection"
@@ -59,7 +61,9 @@ class DenyAll(Struct, frozen=True, tag="deny_all", forbid_unknown_fields=True):
 
 Rule = MaxSkillGain | MaxSkillLoss | MaxTotalSkillGain | ExcludeTask | MaxUpdateNorm | DenyAll
 SkillRule = MaxSkillGain | MaxSkillLoss | MaxTotalSkillGain
-Rules = Annotated[tuple[Rule, ...], Meta(max_length=MAX_RULE_COUNT)]
+Rules = Annotated[tuple[Rule, ...], Meta(max_length=MAX_RULE_COUNT + 1)]
+# A request can exceed the limit of a profile, so that its deny_all can still be stored.
+RequestedRules = Annotated[tuple[Rule, ...], Meta(max_length=4 * MAX_RULE_COUNT)]
 VETO_REASONS = {
     MaxSkillGain: Reason.MAX_SKILL_GAIN,
     MaxSkillLoss: Reason.MAX_SKILL_LOSS,
@@ -86,6 +90,11 @@ def describe_rule(rule: Rule) -> str:
 
 def describe_rules(rules: Iterable[Rule]) -> str:
     return f"[{'; '.join(map(describe_rule, rules))}]"
+
+
+def require_rule_count(rules: Sequence[Rule]) -> None:
+    if (rule_count := len(rules) - (DenyAll() in rules)) > MAX_RULE_COUNT:
+        raise InvalidInputError(f"the profile has {rule_count=}; the limit is {MAX_RULE_COUNT}, and deny_all")
 
 
 def list_relaxed_rules(rules: Sequence[Rule], next_rules: Sequence[Rule]) -> list[Rule]:

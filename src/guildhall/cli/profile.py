@@ -13,6 +13,7 @@ from guildhall.cli.connection import MemberOption, pass_client, resolve_member_i
 from guildhall.cli.options import JsonOption, YesOption, print_json
 from guildhall.cli.proof import add_proof
 from guildhall.client import Client
+from guildhall.client.partial_edits import PartialEditError
 from guildhall.config import AgentConfig, load_config
 from guildhall.member import profile_edits
 from guildhall.member.keys import describe_missing_keys
@@ -98,10 +99,17 @@ def apply_file(
         lines = "".join(f"  {describe_rule(rule)}\n" for rule in removed_rules)
         question = f"{file} removes or changes these rules:\n{lines}Apply it?"
         is_confirmed = typer.confirm(question, abort=True, err=True)
-    receipt = profile_edits.apply_draft(client, draft, allow_removal=is_confirmed)
+    partial_error = None
+    try:
+        receipt = profile_edits.apply_draft(client, draft, allow_removal=is_confirmed)
+    except PartialEditError as error:
+        partial_error = error
+        receipt = profile_edits.get_receipt(client, draft.member_id, error.receipt.version)
     _print_receipt(client, receipt, as_json)
     if receipt.version != draft.base_version:
         _advance_file(file, receipt.version)
+    if partial_error:
+        raise partial_error
     if should_wait:
         _wait_for_receipt(client, receipt, timeout_seconds)
 

@@ -21,10 +21,10 @@ from guildhall.accounting.pay.currencies import Currency
 from guildhall.accounting.pay.pool_sensitivity import PoolSensitivity
 from guildhall.accounting.pay.settlement import Payment, Payout, Settlement
 from guildhall.accounting.profiles import Profile, Rule
-from guildhall.client import signing
+from guildhall.client import partial_edits, signing
 from guildhall.client.key_files import list_key_directories
 from guildhall.data.examples import Example
-from guildhall.errors import GuildhallError, PermissionDeniedError
+from guildhall.errors import GuildhallError, PermissionDeniedError, UnavailableError
 from guildhall.proofs.checkpoints import AuditedCheckpoint, CheckpointBody, Proof, SignedCheckpoint
 from guildhall.proofs.signatures import Signature
 from guildhall.schemas.operations import TICKET_HEADER, UPLOAD_SECONDS_PER_BYTE, get_traits
@@ -231,22 +231,38 @@ class Client:
 
         With uses_ticket, a later edit with a ticket supersedes this one even if it only repeats a version.
         Only a relaxation is signed, because a signature lets nodes drop every rule that is not in rules.
-        Without the signing key, rules that introduce deny_all are added to the current ones.
+
+        If a key, a limit or a skill prevents the whole edit, its new rules that need no key are added to the
+        current ones. That raises PartialEditError, or only logs a warning if rules has deny_all and no rule
+        was omitted.
         """
-        path, body = f"{_get_member_path(member_id)}/profile", schemas.ProfileEdit(base_version, tuple(rules))
-        shown_profile = self._shown_profiles.get(member_id)
+        body = schemas.ProfileEdit(base_version, tuple(rules))
+        path = f"{_get_member_path(member_id)}/profile"
+
+        def send_edit(edit: schemas.ProfileEdit) -> schemas.ProfileReceipt:
+            return self._call("PUT", path, schemas.ProfileReceipt, edit, uses_ticket)
+
+        def send_whole_edit() -> schemas.ProfileReceipt:
+            shown_profile = self._shown_profiles.get(member_id)
+            try:
+                return send_edit(body)
+            except PermissionDeniedError as error:
+                if isinstance(error, AuthenticationError) or not allows_signing:
+                    raise
+                context = self.get_signing_context(member_id)
+                if not context.signed_profile:
+                    raise
+            # After another edit, the service answers as for any old base_version.
+            if context.terms.version != base_version:
+                return send_edit(body)
+            return send_edit(signing.authorize_edit(self.key_directories, context, body, shown_profile))
+
         try:
-            return self._call("PUT", path, schemas.ProfileReceipt, body, uses_ticket)
-        except PermissionDeniedError as error:
-            if isinstance(error, AuthenticationError) or not allows_signing:
-                raise
-            context = self.get_signing_context(member_id)
-            if not context.signed_profile:
-                raise
-        # After another edit, the service answers as for any old base_version.
-        if context.terms.version == base_version:
-            body = signing.authorize_edit(self.key_directories, context, body, shown_profile)
-        return self._call("PUT", path, schemas.ProfileReceipt, body, uses_ticket)
+            return send_whole_edit()
+        except (UnavailableError, SupersededError):
+            raise
+        except Exception as refusal:  # A damaged key file can raise any error.
+            return partial_edits.save_additions(send_edit, body, refusal)
 
     def start_trial(
         self, member_id: str, rules: Sequence[Rule], update_count: int = DEFAULT_UPDATE_COUNT

@@ -1,8 +1,9 @@
 """A member's private keys, and the files that hold them."""
 
+import logging
 import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -20,7 +21,7 @@ from guildhall.accounting.control.member_keys import (
 )
 from guildhall.accounting.manifest import Identifier
 from guildhall.config import Settings, encode_config, load_config
-from guildhall.errors import InvalidInputError
+from guildhall.errors import GuildhallError, InvalidInputError
 from guildhall.formats.versions import CONFIG_FORMAT
 from guildhall.proofs.signatures import encode_public_key
 from guildhall.system.durable_files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
@@ -29,6 +30,8 @@ DEFAULT_KEY_DIRECTORY = "~/.config/guildhall/keys"
 SIGNING_KEY_SUFFIX = ".signing.key"
 RECOVERY_KEY_SUFFIX = ".recovery.key"
 KEY_ID_LENGTH = 12
+
+logger = logging.getLogger(__name__)
 
 
 class _PrivateKey(Settings, frozen=True, kw_only=True):
@@ -124,20 +127,29 @@ def read_recovery_key(path: Path) -> RecoveryKey:
 def find_signing_key(
     directories: Sequence[Path], cooperative: str, member_id: str, recovery_key: str | None
 ) -> SigningKey | None:
-    """Return the member's latest signing key that recovery_key has certified. None accepts any."""
-    keys = (
-        key
-        for key in _read_signing_keys(directories, member_id)
-        if (key.cooperative, key.member_id) == (cooperative, member_id)
-        and recovery_key in (None, key.certificate.recovery_key)
-    )
-    return max(keys, key=lambda key: key.certificate.sequence, default=None)
+    """Return the member's latest signing key that recovery_key has certified. None accepts any.
 
-
-def _read_signing_keys(directories: Sequence[Path], member_id: str) -> Iterator[SigningKey]:
+    An unreadable key file raises InvalidInputError only if no other file has such a key.
+    """
+    keys, failures = [], []
     for directory in directories:
         for path in directory.glob(f"{member_id}.*{SIGNING_KEY_SUFFIX}"):
-            yield load_config(path, SigningKey)
+            try:
+                keys.append(load_config(path, SigningKey))
+            except GuildhallError as error:
+                failures.append(str(error))
+    matches = [
+        key
+        for key in keys
+        if (key.cooperative, key.member_id) == (cooperative, member_id)
+        and recovery_key in (None, key.certificate.recovery_key)
+    ]
+    if failures:
+        message = f"cannot read a signing key, which must be UTF-8 and not UTF-16: {'; '.join(failures)}"
+        if not matches:
+            raise InvalidInputError(message)
+        logger.warning(message)
+    return max(matches, key=lambda key: key.certificate.sequence, default=None)
 
 
 def _generate_private_key() -> str:

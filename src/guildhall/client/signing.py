@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from guildhall.accounting.control.member_keys import Purpose, SignedProfile, verify_signatures
 from guildhall.accounting.profiles import (
-    DenyAll,
     Profile,
     Rules,
     describe_rules,
@@ -60,13 +59,7 @@ def authorize_edit(
             f"the service has shown the rules {describe_rules(shown_profile.rules)} for "
             f"version={edit.base_version}, and now states {describe_rules(rules)}; read the profile again"
         )
-    try:
-        key = require_signing_key(directories, context)
-    except PermissionDeniedError:
-        if DenyAll() in rules or DenyAll() not in edit.rules:
-            raise
-        # This rejects the same updates as edit, and a veto must not wait for the key.
-        return replace(edit, rules=(*rules, DenyAll()))
+    key = require_signing_key(directories, context)
     return replace(edit, signed_profile=sign_edit(key, context, edit.rules))
 
 

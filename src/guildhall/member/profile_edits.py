@@ -98,7 +98,7 @@ def apply_draft(client: Client, draft: ProfileDraft, *, allow_removal: bool = Fa
     """Make the draft's rules current. If they already are, return the receipt of the current version.
 
     Raises ConflictError if another edit followed draft.base_version. Removing or changing a rule requires
-    allow_removal.
+    allow_removal. If only the draft's additions can be stored, this does what Client.edit_profile does.
     """
     current = client.get_profile(draft.member_id)
     if (removed_rules := find_removed_rules(current, draft)) and not allow_removal:

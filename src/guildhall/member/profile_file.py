@@ -10,7 +10,7 @@ import msgspec
 import tomlkit
 
 from guildhall.accounting.manifest import Identifier
-from guildhall.accounting.profiles import Rules
+from guildhall.accounting.profiles import RequestedRules
 from guildhall.config import Settings, load_config
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.formats.versions import PROFILE_FILE_FORMAT
@@ -83,7 +83,7 @@ class ProfileDraft(Settings, frozen=True, kw_only=True):
 
     member_id: Identifier
     base_version: Annotated[int, msgspec.Meta(ge=0)]
-    rules: Rules
+    rules: RequestedRules
 
 
 def read_draft(path: Path) -> ProfileDraft:

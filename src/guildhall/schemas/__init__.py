@@ -19,7 +19,7 @@ from guildhall.accounting.manifest import (
 )
 from guildhall.accounting.pay.currencies import Currency
 from guildhall.accounting.pay.settlement import Payment
-from guildhall.accounting.profiles import Rules
+from guildhall.accounting.profiles import RequestedRules, Rules
 from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.config import Endpoint
 from guildhall.data.examples import Example
@@ -52,12 +52,16 @@ class RequestBody(Struct, frozen=True, forbid_unknown_fields=True):
     """Base class of request bodies, which refuse unknown fields."""
 
 
-class ProfileEdit(RequestBody, frozen=True):
-    """A member with keys needs signed_profile unless rules keeps or tightens each current rule."""
+class ProfileEdit(RequestBody, frozen=True, omit_defaults=True):
+    """A member with keys needs signed_profile unless rules keeps or tightens each current rule.
+
+    adds_only keeps the current rules, and adds those of rules that need no signature and fit the limits.
+    """
 
     base_version: Annotated[int, Meta(ge=0, lt=2**32 - 1)]
-    rules: Rules
+    rules: RequestedRules
     signed_profile: SignedProfile | UnsetType = UNSET
+    adds_only: bool = False
 
 
 class KeyRegistration(RequestBody, frozen=True):
@@ -365,11 +369,16 @@ class BalanceTable(Struct, frozen=True):
     balances: dict[str, Totals]
 
 
-class ProfileReceipt(Struct, frozen=True):
-    """Every committed step from effective_step on uses this version or a later one."""
+class ProfileReceipt(Struct, frozen=True, omit_defaults=True):
+    """Every committed step from effective_step on uses this version or a later one.
+
+    After an edit with adds_only, kept_rules were not removed or relaxed, and omitted_rules were not added.
+    """
 
     version: int
     effective_step: int
+    kept_rules: Rules = ()
+    omitted_rules: RequestedRules = ()
 
 
 class SigningContext(Struct, frozen=True, kw_only=True):

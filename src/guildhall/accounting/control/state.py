@@ -37,6 +37,7 @@ from guildhall.accounting.profiles import (
     list_relaxed_rules,
     list_summed_rules,
     list_total_rules,
+    require_rule_count,
 )
 from guildhall.errors import (
     ConflictError,
@@ -273,8 +274,15 @@ def list_changed_members(previous: ControlState | None, state: ControlState) -> 
     return [new for key, new in state.members.items() if (old := members.get(key)) is not new and old != new]
 
 
-def validate_rules(state: ControlState, member_id: str, rules: Sequence[Rule]) -> None:
-    """Raise InvalidInputError unless member_id may use every skill and task that rules name."""
+def validate_rules(
+    state: ControlState, member_id: str, rules: Sequence[Rule], accepted_rules: Sequence[Rule] = ()
+) -> None:
+    """Raise InvalidInputError unless rules fit the limits, and member_id may use each named skill and task.
+
+    accepted_rules are valid even if a model change has outdated them, so that they block no addition.
+    """
+    require_rule_count(rules)
+    new_rules = [rule for rule in rules if rule not in accepted_rules]
     total_skills = [rule.skill for rule in list_total_rules(rules)]
     if len(total_skills) > min(MAX_TOTAL_RULE_COUNT, len(set(total_skills))):
         raise InvalidInputError(
@@ -289,7 +297,7 @@ def validate_rules(state: ControlState, member_id: str, rules: Sequence[Rule]) -
             "max_total_skill_gain rules together"
         )
     task_names = [task.name for task in state.manifest.model.tasks]
-    for rule in rules:
+    for rule in new_rules:
         if isinstance(rule, ExcludeTask) and rule.task not in task_names:
             raise InvalidInputError(f"task={rule.task!r} does not exist; the tasks are {task_names}")
         if not isinstance(rule, SkillRule):
@@ -313,7 +321,7 @@ def validate_rules(state: ControlState, member_id: str, rules: Sequence[Rule]) -
                 f"skill={rule.skill!r} belongs to the operator"
             )
     sample_count = sum(state.skills[name].sample_count for name in get_skill_names(rules))
-    if sample_count > MAX_PROBE_SAMPLES_PER_PROFILE:
+    if sample_count > MAX_PROBE_SAMPLES_PER_PROFILE and get_skill_names(new_rules):
         raise InvalidInputError(
             f"the probes of the rules have sample_count={sample_count} in total; "
             f"the limit is {MAX_PROBE_SAMPLES_PER_PROFILE}"
@@ -527,15 +535,15 @@ def _edit_profile(state: ControlState, change: events.ProfileEdited, effective_s
         raise ConflictError(
             f"base_version={change.version - 1} is not the current version={member.profile.version}"
         )
-    validate_rules(state, member.member_id, change.rules)
     relaxed_rules = list_relaxed_rules(member.profile.rules, change.rules)
+    validate_rules(state, member.member_id, change.rules, () if relaxed_rules else member.profile.rules)
     if relaxed_rules and member.signed_profile and change.signed_profile is UNSET:
         is_projection = relaxed_rules == list_new_projections(member.profile.rules, change.rules)
         action = "switching on the projection of" if is_projection else "removing or relaxing"
         raise PermissionDeniedError(
             f"{action} {describe_rules(relaxed_rules)} needs the signing key of "
             f"member_id={member.member_id!r}; use `guildhall profile apply`. Adding rules beside the "
-            "existing ones needs no key, unless they are projected"
+            "existing ones needs no key, unless they are projected; an edit with adds_only=true does that"
         )
     member = replace(member, profile=Profile(change.version, change.rules, effective_step))
     return _replace_member(state, _accept_signature(state, member, change.signed_profile, "edit"))

@@ -1,13 +1,16 @@
 """Value profiles, and the keys that sign them."""
 
+from msgspec import UNSET
+
 from guildhall import schemas
 from guildhall.accounting.control.events import MemberKeysChanged, ProfileEdited
+from guildhall.accounting.control.partial_edits import add_keyless_rules
 from guildhall.accounting.control.state import ControlState
-from guildhall.accounting.profiles import Profile
+from guildhall.accounting.profiles import Profile, Rules, list_dropped_rules, require_rule_count
 from guildhall.api.access import PROFILE_READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import BASE_COST_SECONDS, OperationGroup, UrlNumber
-from guildhall.errors import ConflictError, PermissionDeniedError
+from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError
 
 group = OperationGroup("profiles")
 
@@ -28,21 +31,23 @@ async def edit_profile(
 
     An identical retry returns the same response, even after later edits. Other rules for an old
     base_version get 409. A relaxation without the signature of a member that has keys gets 403.
+    With adds_only, the new version keeps every current rule, and the response lists what was not changed.
     """
     if receipt := await _find_receipt(context, member_id, body):
         return receipt
+    control = context.view.control
+    rules = _select_rules(control, member_id, control.get_member(member_id).profile.rules, body)
     version = body.base_version + 1
     try:
-        event = await context.append_change(
-            ProfileEdited(member_id, version, body.rules, body.signed_profile)
-        )
+        require_rule_count(rules)
+        event = await context.append_change(ProfileEdited(member_id, version, rules, body.signed_profile))
     except ConflictError:
         # The conflicting edit can be a concurrent duplicate of this request.
         await context.refresh_view()
         if receipt := await _find_receipt(context, member_id, body):
             return receipt
         raise
-    return schemas.ProfileReceipt(version, event.effective_step)
+    return _create_receipt(Profile(version, rules, event.effective_step), body)
 
 
 # A relaxation needs this read, so an overload of other reads must not refuse it.
@@ -101,10 +106,41 @@ async def _find_receipt(
     current_version = context.view.control.get_member(member_id).profile.version
     if edit.base_version >= current_version:
         return None
-    existing = await context.services.reader.get_profile(context.view, member_id, edit.base_version + 1)
-    if existing.rules != edit.rules:
+    reader, view = context.services.reader, context.view
+    existing = await reader.get_profile(view, member_id, edit.base_version + 1)
+    expected_rules = edit.rules
+    if edit.adds_only and existing.rules != edit.rules:
+        base = await reader.get_profile(view, member_id, edit.base_version)
+        expected_rules = add_keyless_rules(view.control, member_id, base.rules, edit.rules)
+    if existing.rules != expected_rules:
         raise ConflictError(
             f"base_version={edit.base_version} was already edited with other rules; "
             f"the current version is {current_version}"
         )
-    return schemas.ProfileReceipt(existing.version, existing.effective_step)
+    return _create_receipt(existing, edit)
+
+
+def _select_rules(control: ControlState, member_id: str, rules: Rules, edit: schemas.ProfileEdit) -> Rules:
+    """Return the rules of the version after the one with rules."""
+    if not edit.adds_only:
+        return edit.rules
+    if edit.signed_profile is not UNSET:
+        raise InvalidInputError("an edit with adds_only=true takes no signed_profile")
+    if edit.base_version > control.get_member(member_id).profile.version:
+        raise ConflictError(f"base_version={edit.base_version} does not exist yet")
+    if (next_rules := add_keyless_rules(control, member_id, rules, edit.rules)) == rules:
+        raise InvalidInputError(
+            "the edit has adds_only=true, but no new rule that is valid, unprojected and within the limits"
+        )
+    return next_rules
+
+
+def _create_receipt(profile: Profile, edit: schemas.ProfileEdit) -> schemas.ProfileReceipt:
+    if not edit.adds_only:
+        return schemas.ProfileReceipt(profile.version, profile.effective_step)
+    return schemas.ProfileReceipt(
+        profile.version,
+        profile.effective_step,
+        kept_rules=tuple(list_dropped_rules(profile.rules, edit.rules)),
+        omitted_rules=tuple(list_dropped_rules(edit.rules, profile.rules)),
+    )

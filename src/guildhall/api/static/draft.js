@@ -39,6 +39,12 @@ export function setDraftRules(rules) {
   showStatus("apply-status", "");
 }
 
+// base is a version that this page has saved, and rules are those that the member has requested.
+export function rebaseDraft(base, rules) {
+  draft = hasSameRules(rules, base.rules) ? null : { baseVersion: base.version, baseRules: base.rules, rules };
+  showDraft();
+}
+
 // A response that was delayed may have an earlier version than an edit's receipt.
 export function setProfile(memberId, latest) {
   if (profile === null || latest.version >= profile.version) profile = { memberId, ...latest };
@@ -112,7 +118,9 @@ function parseLimit(text) {
   if (!/^\d*[.,]?\d+(e-?\d+)?$/i.test(text) || /^[1-9]\d*,\d{3}$/.test(text)) {
     throw new InputError("Write the limit as a number that is 0 or more, such as 0 or 0.001.");
   }
-  return Number(text.replace(",", "."));
+  const limit = Number(text.replace(",", "."));
+  if (!Number.isFinite(limit)) throw new InputError("This limit is too large.");
+  return limit;
 }
 
 function addRule() {

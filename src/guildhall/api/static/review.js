@@ -2,18 +2,27 @@
 
 import { handleAction, showStatus } from "./actions.js";
 import { ApiError, NO_RESPONSE_STATUS, fetchJson, requestRefresh, sendJson } from "./api.js";
-import { getDraft, hasSameRules, listOtherRules, setProfile, showDraft } from "./draft.js";
+import { getDraft, hasSameRules, listOtherRules, rebaseDraft, setProfile, showDraft } from "./draft.js";
 import { createHeading, createList, getElement, setContent } from "./elements.js";
 import { InputError } from "./errors.js";
+import { fetchProfile } from "./profile.js";
 import { createStatement, readSigningKey, signStatement } from "./signing.js";
 import { describeRule } from "./wording.js";
 
 const CONFLICT_TEXT = "Someone has changed the rules since you began. Close this, discard the draft and begin again.";
+// An expired token, a missing signature, an invalid rule or a limit.
+const REFUSAL_STATUSES = [401, 403, 422, 429];
 
 // The draft that the dialog shows. If the edit needs a signature, it also shows statement, which is for context.
 let review = null;
 
 function openReview() {
+  showReview();
+  showStatus("review-status", "");
+  getElement("review").showModal();
+}
+
+function showReview() {
   const draft = getDraft();
   const [addedRules, removedRules] = [
     listOtherRules(draft.rules, draft.baseRules),
@@ -34,8 +43,6 @@ function openReview() {
     sections.flatMap(([title, rules]) => [createHeading(title), createList(rules.map(describeRule))]),
   );
   showSigning();
-  showStatus("review-status", "");
-  getElement("review").showModal();
 }
 
 function showSigning() {
@@ -59,17 +66,21 @@ async function applyDraft() {
     // With a ticket, a relaxation that is delayed cannot override a later edit.
     receipt = await sendJson("PUT", `/members/${memberId}/profile`, body, { usesTicket: current.isRelaxation });
   } catch (error) {
-    if (error.status === 403 && current.statement === null) return prepareSignature(current, error);
+    if (REFUSAL_STATUSES.includes(error.status) && current.statement === null) return saveAdditions(current, error);
     if (error.status === 409 && (await fetchJson(`/members/${memberId}/profile`)).version !== baseVersion) {
       throw new InputError(CONFLICT_TEXT);
     }
-    if (error instanceof ApiError && [NO_RESPONSE_STATUS, 503].includes(error.status)) {
-      throw new InputError(
-        "The service did not confirm the edit, so it may or may not be saved. Repeating it is safe.",
-      );
-    }
-    throw error;
+    throw explainTimeout(error);
   }
+  showReceipt(memberId, receipt, rules);
+}
+
+function explainTimeout(error) {
+  if (!(error instanceof ApiError && [NO_RESPONSE_STATUS, 503].includes(error.status))) return error;
+  return new InputError("The service did not confirm the edit, so it may or may not be saved. Repeating it is safe.");
+}
+
+function showReceipt(memberId, receipt, rules) {
   setProfile(memberId, { ...receipt, rules });
   showDraft();
   getElement("review").close();
@@ -79,6 +90,33 @@ async function applyDraft() {
     `Saved as version ${receipt.version}. No step that begins from now on uses the earlier rules.`,
   );
   requestRefresh();
+}
+
+// A new rule must not wait for a key file, nor for a limit that concerns other rules. The rest stays in the draft.
+async function saveAdditions(current, refusal) {
+  const { memberId, baseVersion, rules } = current.draft;
+  let receipt;
+  try {
+    const body = { base_version: baseVersion, rules, adds_only: true };
+    receipt = await sendJson("PUT", `/members/${memberId}/profile`, body);
+  } catch (error) {
+    if (error.status !== 422) throw error.status === 409 ? new InputError(CONFLICT_TEXT) : explainTimeout(error);
+    if (refusal.status !== 403) throw refusal;
+    await prepareSignature(current, refusal);
+    return "Nothing is saved yet: this change needs your signature.";
+  }
+  const { kept_rules: keptRules = [], omitted_rules: omittedRules = [] } = receipt;
+  const saved = await fetchProfile(memberId, receipt.version);
+  setProfile(memberId, saved);
+  rebaseDraft(saved, keptRules.length + omittedRules.length > 0 ? rules : saved.rules);
+  if (keptRules.length + omittedRules.length === 0) return showReceipt(memberId, receipt, saved.rules);
+  requestRefresh();
+  showReview();
+  const text = `Only the rules that need no key are saved, as version ${receipt.version}. The changes above are not made`;
+  showStatus("apply-status", `Version ${receipt.version} has only part of your changes. The rest is in the draft.`);
+  if (refusal.status !== 403) throw new InputError(`${text}: ${refusal.message}`);
+  await prepareSignature(review, refusal);
+  return `${text}, and need your signature.`;
 }
 
 // Only an edit that the service refuses without a signature is signed, because a signature lets nodes drop other rules.
@@ -91,7 +129,6 @@ async function prepareSignature(current, refusal) {
   Object.assign(current, { context, statement: createStatement(context, current.draft) });
   showSigning();
   getElement("key-file").focus();
-  return "Nothing is saved yet: this change needs your signature.";
 }
 
 handleAction("review-open", "click", "apply-status", openReview);

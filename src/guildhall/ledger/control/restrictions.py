@@ -1,11 +1,13 @@
 """Recognizes the changes by which a member withdraws consent or access, which limits must not refuse."""
 
+from msgspec.structs import asdict
+
 from guildhall.accounting.control import events
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.profiles import (
     DenyAll,
+    Rule,
     list_dropped_rules,
-    list_new_projections,
     list_relaxed_rules,
     list_total_rules,
 )
@@ -21,9 +23,16 @@ def is_finite_restriction(control: ControlState, change: events.Change) -> bool:
             return node is not None and set(certificate_serials) < set(node.certificate_serials)
         case events.ProfileEdited(member_id, _, rules):
             current_rules = control.get_member(member_id).profile.rules
-            is_added = set(current_rules) < set(rules) and not list_new_projections(current_rules, rules)
+            has_new_subject = not set(map(_get_subject, rules)) <= set(map(_get_subject, current_rules))
+            is_extended = has_new_subject or set(current_rules) < set(rules)
+            is_added = is_extended and not list_relaxed_rules(current_rules, rules)
             return is_added or DenyAll() in set(rules) - set(current_rules)
     return False
+
+
+def _get_subject(rule: Rule) -> tuple[object, ...]:
+    """Return what rule restricts, whatever its limit."""
+    return type(rule), *(value for name, value in asdict(rule).items() if name != "limit")
 
 
 def is_tighter_profile(control: ControlState, change: events.Change) -> bool:
