@@ -282,6 +282,16 @@ async def test_unverified_size_costs_the_quota_that_verification_would_add():
 
 
 @run_async
+async def test_limit_far_below_the_reported_size_is_named():
+    ledger = TableLedger()
+    change = events.SampleLimitChanged(MEMBER_IDS[0], 125)
+    ledger.control = apply_events(ledger.control, [events.Event(ledger.control.sequence + 1, change)])
+    ledger.set_columns(slice(None), sample_count=QUOTA // 2, score=SCORE // 2)
+    (line, _) = (await ledger.create_breakdown()).lines
+    assert (line.code, "counts samples" in line.advice) == ("size_limit", True)
+
+
+@run_async
 async def test_exclusion_costs_the_whole_amount_and_shows_the_reason():
     ledger = TableLedger()
     ledger.adjustments = (

@@ -181,10 +181,35 @@ def test_existing_token_file_is_not_overwritten(clients, run_command, tmp_path):
 
 def test_sample_limit_applies_until_it_is_removed(clients, run_command):
     original = clients["operator"].get_member("member-001")
-    assert run_command("member", "limit", "member-001", 7).startswith("7 samples")
+    output = run_command("member", "limit", "member-001", 7)
+    assert output.startswith("At most 7 samples")
+    assert f"report {original.sample_count:,}" in output
+    assert "The limit is only 0%" in output
+    assert "only" not in run_command("member", "limit", "member-001", original.sample_count)
+    run_command("member", "limit", "member-001", 7)
     assert "At most 7 samples" in run_command("member", "show", "--member", "member-001")
     run_command("member", "limit", "member-001", "--remove")
     assert clients["operator"].get_member("member-001") == replace(original, max_sample_count=None)
+
+
+def test_lengths_and_tasks_of_hundreds_of_members_are_recorded(cluster_spec, clients, run_command):
+    operator, member_ids = clients["operator"], [f"{index:060}" for index in range(150)]
+    rules, task = operator.get_pay_rules(), cluster_spec.model.tasks[0].name
+    for member_id in member_ids:
+        operator.admit_member(member_id)
+        operator.remove_member(member_id)
+    arguments = "member", "limit", member_ids[0], 2503, "--tokens", 9, "--task", task
+    assert "default_token_count=COUNT" in run_command(*arguments, expected_exit_code=1)
+    assignments = [f"mean_token_counts.{each}=8" for each in member_ids]
+    assignments += (f"member_tasks.{each}={task}" for each in member_ids[1:])
+    run_command("pay", "adopt", "default_token_count=12", *assignments)
+    output = run_command(*arguments)
+    assert all(text in output for text in ("9 tokens", task, "At most 2,503 samples", "No node has reported"))
+    run_command("pay", "adopt", "max_rate_percent=150")
+    scheduled = operator.get_pay_rules().scheduled
+    assert scheduled.mean_token_counts == dict.fromkeys(member_ids, 8) | {member_ids[0]: 9}
+    assert scheduled.member_tasks == dict.fromkeys(member_ids, task)
+    operator.schedule_pay_rules(rules.scheduled or rules.current)
 
 
 def test_null_restores_unlimited_retention(run_command):

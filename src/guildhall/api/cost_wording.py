@@ -35,7 +35,12 @@ _WORDING = {
     "not_enrolled": ("You were not a member", "Only the training during your membership is paid."),
     "data_size": (
         "Your quota of samples per step, compared with the average member's",
-        "A member with more distinct rows supplies more of each training step, up to a limit.",
+        "A member with more distinct samples supplies more of each training step, up to a limit.",
+    ),
+    "size_limit": (
+        "Your quota, which follows a recorded size far below the size that your machines report",
+        "Ask the operator to record your size again. It counts samples, as `guildhall node data` prints "
+        "them, and a long row gives several samples.",
     ),
     "duplicate_dataset": (
         "Your quota, which omits files that another machine reported first",

@@ -32,10 +32,7 @@ def adopt_rules(client: Client, assignments: AssignmentsArgument = None) -> None
     """Adopt or change the pay rules from the next month on, for example: max_rate_percent=200."""
     info = _fill_settlement_rules(client.get_pay_rules())
     rules = info.scheduled or info.current or PayRules(settlement_rule="smoothed")
-    rules = apply_assignments(_replace_empty_tables(rules, {}), assignments or [])
-    # Clients of release 0.4.0 refuse rules with these keys.
-    rules = _replace_empty_tables(rules, UNSET)
-    _print_rules(client.schedule_pay_rules(rules, info.version))
+    _print_rules(client.schedule_pay_rules(change_rules(rules, assignments or []), info.version))
 
 
 @app.command("standings")
@@ -53,6 +50,12 @@ def show_standings(
         rich.print(_create_table(standings))
     else:
         print("No discounts or findings.")
+
+
+def change_rules(rules: PayRules, assignments: list[str]) -> PayRules:
+    rules = apply_assignments(_replace_empty_tables(rules, {}), assignments)
+    # Clients of release 0.4.0 refuse rules with these keys.
+    return _replace_empty_tables(rules, UNSET)
 
 
 def _replace_empty_tables(rules: PayRules, value: Any) -> PayRules:

@@ -14,7 +14,7 @@ from guildhall.accounting.control.adjustments import Adjustment
 from guildhall.accounting.control.events import TokenRole
 from guildhall.accounting.control.member_keys import SignedProfile
 from guildhall.accounting.control.months import Month, parse_month
-from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.pay_rules import PayRules, split_change
 from guildhall.accounting.control.tokens import DEFAULT_VALIDITY_DAYS
 from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
 from guildhall.accounting.pay.currencies import Currency
@@ -340,7 +340,15 @@ class Client:
         return self._call("GET", "/pay-rules", PayRulesInfo)
 
     def schedule_pay_rules(self, rules: PayRules, base_version: str | None = None) -> PayRulesInfo:
-        """Adopt rules when the next month opens. Raises ConflictError if base_version is outdated."""
+        """Adopt rules when the next month opens. Raises ConflictError if base_version is outdated.
+
+        A change of many members' lengths or tasks takes several requests, so an error can leave a part of it.
+        """
+        if rules.mean_token_counts or rules.member_tasks:
+            info = self.get_pay_rules()
+            for part in split_change(info.scheduled or info.current, rules)[:-1]:
+                info = self._call("PUT", "/pay-rules", PayRulesInfo, part, base_version=base_version)
+                base_version = base_version and info.version
         return self._call("PUT", "/pay-rules", PayRulesInfo, rules, base_version=base_version)
 
     def list_standings(self) -> list[Standing]:

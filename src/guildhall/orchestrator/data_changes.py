@@ -20,7 +20,9 @@ def select_data_changes(statuses: Iterable[WorkerStatus], control: ControlState)
         for change in status.data_changes:
             node = control.members[change.member_id].nodes[change.node_id]
             # A worker reports a change until it receives the event.
-            if not node.has_dataset(change.sample_count, change.dataset_digest, change.source_digest):
+            if not node.has_dataset(
+                change.sample_count, change.dataset_digest, change.source_digest, change.mean_token_count
+            ):
                 reported[node.index] = change
         changes |= reported
         unchanged_indexes |= status.node_indexes.difference(reported)

@@ -5,7 +5,7 @@ Most steps of a large cooperative pin a new control state, so only the changed m
 
 import numpy as np
 
-from guildhall.accounting.control.quotas import allocate_batch
+from guildhall.accounting.control.quotas import allocate_batch, compute_relative_lengths
 from guildhall.accounting.control.state import ControlState, Member, list_changed_members
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.profiles import get_probe_names
@@ -43,6 +43,7 @@ class MemberTable:
         ):
             self._resize_arrays(control)
             self.allocation = allocate_batch(control)
+            self.relative_lengths = compute_relative_lengths(control)
             # Those of allocation. 0 for a departed member.
             self.quotas = np.zeros_like(self.intervals)
             self.quotas[self.allocation.member_indexes] = list(self.allocation.quotas.values())
@@ -67,7 +68,7 @@ class MemberTable:
 
 
 def _list_settings(control: ControlState) -> tuple[object, ...]:
-    return control.manifest, control.policy, control.pay_rules, control.skills
+    return control.manifest, control.policy, control.pay_rules, control.latest_pay_rules, control.skills
 
 
 def _list_sizes(member: Member) -> tuple[object, ...]:

@@ -414,13 +414,17 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
 
 
 class MemberInfo(Struct, frozen=True, kw_only=True):
-    """sample_count is the sum over the unrevoked nodes, up to the operator's max_sample_count."""
+    """sample_count is the sum over the unrevoked nodes, up to the operator's max_sample_count.
+
+    mean_token_count is the tokens per sample that these nodes report, or 0 if none does.
+    """
 
     member_id: str
     index: int
     is_enrolled: bool
     sample_count: int
     max_sample_count: int | None = None
+    mean_token_count: int = 0
     nodes: dict[str, NodeInfo]
     # After a restore, the member is skipped until the operator has reviewed it and it has confirmed.
     needs_review: bool = False

@@ -54,6 +54,8 @@ class Node(Struct, frozen=True, array_like=True):
     # The last source_digest that the node has reported, and the digest_sequence that it then had.
     source_digest: str = ""
     source_sequence: int = 0
+    # See NodeDataChanged.
+    mean_token_count: int = 0
 
     @property
     def set_digest(self) -> str:
@@ -63,8 +65,12 @@ class Node(Struct, frozen=True, array_like=True):
     def row_priority(self) -> int:
         return self.digest_sequence if self.row_sequence is None else self.row_sequence
 
-    def has_dataset(self, sample_count: int, dataset_digest: str, source_digest: str) -> bool:
-        """Return whether a NodeDataChanged with these values would change nothing."""
+    def has_dataset(
+        self, sample_count: int, dataset_digest: str, source_digest: str, mean_token_count: int = 0
+    ) -> bool:
+        """Return whether a NodeDataChanged with these values would add no information."""
+        if mean_token_count and not self.mean_token_count:
+            return False
         is_same_source = source_digest in ("", self.source_digest)
         return is_same_source and (sample_count, dataset_digest) == (self.sample_count, self.dataset_digest)
 

@@ -18,6 +18,7 @@ from guildhall.formats.versions import RECORD_FORMAT
 # An enrollment token authorizes one NodeEnrolled change for its member.
 TokenRole = Literal["member", "treasurer", "operator", "auditor", "enrollment"]
 SampleCount = Annotated[int, Meta(ge=0, le=1 << 40)]
+ReportedTokenCount = Annotated[int, Meta(ge=0, le=1 << 20)]
 SampleLimit = Annotated[int, Meta(ge=1, le=1 << 46)] | None
 
 
@@ -73,6 +74,8 @@ class NodeDataChanged(BaseChange, frozen=True):
     # Of the rows as the files store them. Unlike dataset_digest, no model change alters it. Empty while the
     # node is indexing, for generated data, and before format version 5.
     source_digest: str = ""
+    # The node's own estimate of its tokens per sample. 0 for generated data, and before format version 6.
+    mean_token_count: ReportedTokenCount = 0
 
 
 class ProfileEdited(BaseChange, frozen=True):
@@ -117,6 +120,9 @@ class PayRulesScheduled(BaseChange, frozen=True):
 
     rules: PayRules
     first_month: str
+    # Unless UNSET, rules is a patch: the latest rules keep their members' entries, except those of these
+    # members and those that rules replaces. No event could hold the whole tables.
+    cleared_member_ids: tuple[Identifier, ...] | UnsetType = UNSET
 
 
 class PayRulesAdopted(BaseChange, frozen=True):

@@ -1,7 +1,7 @@
 """The limits on what a member can earn. They change only with a new month; see journal/pay-limits.md."""
 
-from collections.abc import Container
-from typing import Annotated, Literal
+from collections.abc import Collection, Container
+from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
@@ -17,6 +17,9 @@ TokenCount = Annotated[int, Meta(ge=1, le=1 << 20)]
 MEMBER_TABLE_NAMES = ("mean_token_counts", "member_tasks")
 # The relative length of a sample with default_token_count tokens.
 LENGTH_SCALE = 1000
+# One event holds a change of this many members' entries, whatever the lengths of their IDs and tasks.
+MAX_PATCH_MEMBER_COUNT = 64
+_MISSING_DEFAULT_MESSAGE = "mean_token_counts requires default_token_count, the mean of the other members"
 
 
 class VerifiedData(Struct, frozen=True):
@@ -52,7 +55,7 @@ class PayRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         if self.mean_token_counts and not self.default_token_count:
-            raise ValueError("mean_token_counts requires default_token_count, the mean of the other members")
+            raise ValueError(_MISSING_DEFAULT_MESSAGE)
 
     def validate_verified_data(self, model: ModelSpec, member_ids: Container[str]) -> None:
         counts, tasks = self.mean_token_counts or {}, self.member_tasks or {}
@@ -83,3 +86,62 @@ def get_verified_data(rules: PayRules | None) -> dict[str, VerifiedData]:
         )
         for key in sorted(counts | tasks)
     }
+
+
+def create_patch(latest: PayRules | None, rules: PayRules) -> tuple[PayRules, tuple[str, ...]]:
+    """Return the arguments with which apply_patch turns latest into rules."""
+    cleared_ids = {
+        member_id
+        for name in MEMBER_TABLE_NAMES
+        for member_id in _get_table(latest, name).keys() - _get_table(rules, name).keys()
+    }
+    tables = {}
+    for name in MEMBER_TABLE_NAMES:
+        previous = _get_table(latest, name)
+        tables[name] = {
+            member_id: value
+            for member_id, value in _get_table(rules, name).items()
+            if member_id in cleared_ids or previous.get(member_id) != value
+        }
+    return _replace_tables(rules, tables), tuple(sorted(cleared_ids))
+
+
+def apply_patch(latest: PayRules | None, patch: PayRules, cleared_member_ids: Collection[str]) -> PayRules:
+    """Return patch, with the entries of latest added for the members that are not in cleared_member_ids."""
+    tables = {name: dict(_get_table(latest, name)) for name in MEMBER_TABLE_NAMES}
+    for name, table in tables.items():
+        for member_id in cleared_member_ids:
+            table.pop(member_id, None)
+        table.update(_get_table(patch, name))
+    return _replace_tables(patch, tables)
+
+
+def split_change(latest: PayRules | None, rules: PayRules) -> list[PayRules]:
+    """Return consecutive rules that lead from latest to rules, and whose patches each fit one event."""
+    patch, cleared_ids = create_patch(latest, rules)
+    member_ids = sorted(set(cleared_ids).union(*(_get_table(patch, name) for name in MEMBER_TABLE_NAMES)))
+    if latest and not rules.default_token_count:
+        # The lengths that are not yet removed require it.
+        patch = replace(patch, default_token_count=latest.default_token_count)
+    intermediate_rules = []
+    for end in range(MAX_PATCH_MEMBER_COUNT, len(member_ids), MAX_PATCH_MEMBER_COUNT):
+        batch_ids = member_ids[end - MAX_PATCH_MEMBER_COUNT : end]
+        tables = {
+            name: {key: table[key] for key in batch_ids if key in table}
+            for name in MEMBER_TABLE_NAMES
+            for table in [_get_table(rules, name)]
+        }
+        latest = apply_patch(latest, _replace_tables(patch, tables), batch_ids)
+        intermediate_rules.append(latest)
+    return [*intermediate_rules, rules]
+
+
+def _get_table(rules: PayRules | None, name: str) -> dict[str, Any]:
+    return getattr(rules, name, None) or {}
+
+
+def _replace_tables(rules: PayRules, tables: dict[str, dict[str, Any]]) -> PayRules:
+    if tables["mean_token_counts"] and not rules.default_token_count:
+        raise InvalidInputError(_MISSING_DEFAULT_MESSAGE)
+    fields: dict[str, Any] = {name: table or UNSET for name, table in tables.items()}
+    return replace(rules, **fields)

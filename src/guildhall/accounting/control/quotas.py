@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from guildhall.accounting.control import events
 from guildhall.accounting.control.dataset_priority import DIGEST_SEPARATOR as DIGEST_SEPARATOR
 from guildhall.accounting.control.dataset_priority import list_first_reporters
+from guildhall.accounting.control.pay_rules import LENGTH_SCALE, get_verified_data
 from guildhall.accounting.control.state import ControlState, Member
 from guildhall.accounting.steps.noise_floor import get_min_sample_count
 from guildhall.formats.entries import DISCOUNT_SCALE
@@ -26,6 +27,7 @@ QUOTA_CHANGES = (
     events.NodeEnrolled,
     events.NodeDataChanged,
     events.PayRulesAdopted,
+    events.PayRulesScheduled,
     events.PolicyChanged,
     events.SampleLimitChanged,
 )
@@ -45,6 +47,8 @@ MIN_STEPS_PER_PASS = 4
 MAX_EQUAL_SHARE_COUNT = 3
 # and to at most the inverse of this times the lowest floor, so that no visit more than doubles the floor.
 MIN_VISITS_PER_FLOOR = 4
+# A verified size below this fraction of the reported one is shown to the operator and the member.
+LOW_LIMIT_FRACTION = 0.8
 # The golden ratio's fractional part in units of 2**-32. Its multiples are evenly spread at every period.
 _GOLDEN_RATIO_FRACTION = 0x9E3779B9
 
@@ -88,6 +92,7 @@ def allocate_batch(control: ControlState) -> Allocation:
     max_quotas = [bounds.max_quota if size else 0 for size in sizes]
     size_discounts = np.zeros(len(members), np.int64)
     if control.pay_rules:
+        sizes = _raise_sizes_by_length(control, members, sizes, median_size, bounds.equal_share)
         for row in rows:
             scaled_quota = (
                 DISCOUNT_SCALE * MAX_RELATIVE_SAMPLING_RATE * bounds.equal_share * sizes[row] // median_size
@@ -103,6 +108,60 @@ def allocate_batch(control: ControlState) -> Allocation:
         size_discounts,
         _find_tied_groups(sizes, max_quotas, quotas),
     )
+
+
+def compute_relative_lengths(control: ControlState) -> NDArray[np.int64]:
+    """Return, by member index, how long a sample may take, as a multiple of 1 / LENGTH_SCALE.
+
+    A scheduled length counts at once. A reported one never shortens the time.
+    """
+    lengths = np.full(len(control.members), LENGTH_SCALE)
+    members = control.list_enrolled_members()
+    token_counts, median_count = list_token_counts(control, members)
+    indexes = [member.index for member in members]
+    lengths[indexes] = np.maximum(LENGTH_SCALE, LENGTH_SCALE * np.array(token_counts) // median_count)
+    rules = control.latest_pay_rules
+    verified_data = get_verified_data(rules)
+    for member_id in (rules and rules.mean_token_counts) or ():
+        if member := control.members.get(member_id):
+            lengths[member.index] = verified_data[member_id].relative_length
+    return lengths
+
+
+def list_token_counts(control: ControlState, members: list[Member]) -> tuple[list[int], int]:
+    """Return the mean tokens per sample that each member reports, and the median of those that report any."""
+    # An embedding pair has two sequences.
+    max_count = 2 * control.manifest.model.sequence_length
+    token_counts = [min(member.mean_token_count, max_count) for member in members]
+    return token_counts, statistics.median_low([count for count in token_counts if count] or [1])
+
+
+def _raise_sizes_by_length(
+    control: ControlState, members: list[Member], sizes: list[int], median_size: int, equal_share: int
+) -> list[int]:
+    """Count a small dataset of long samples as if its text were cut into samples of the median length.
+
+    The result is at most median_size, which an unverified sample count can claim too, so a false length
+    gains no more than a false size. See journal/reported-lengths.md.
+    """
+    token_counts, median_count = list_token_counts(control, members)
+    if max(token_counts, default=0) <= median_count:
+        return sizes
+    paid_counts, scheduled_counts = (
+        (rules and rules.mean_token_counts) or {} for rules in (control.pay_rules, control.latest_pay_rules)
+    )
+    raised_sizes = []
+    for member, size, token_count in zip(members, sizes, token_counts, strict=True):
+        if member.member_id in paid_counts:
+            # The settlement multiplies its samples instead.
+            token_count = 0
+        elif member.max_sample_count is not None:
+            # An unverified length must not lift a verified limit.
+            token_count = min(token_count, scheduled_counts.get(member.member_id, 0))
+        # At this size, the bound on the quota is a pass over the samples in MIN_STEPS_PER_PASS steps.
+        max_size = size * median_size // (MIN_STEPS_PER_PASS * MAX_RELATIVE_SAMPLING_RATE * equal_share)
+        raised_sizes.append(max(size, min(size * token_count // median_count, median_size, max_size)))
+    return raised_sizes
 
 
 def _compute_bounds(control: ControlState, member_count: int, median_size: int) -> _Bounds:
@@ -136,6 +195,15 @@ def _find_tied_groups(
         if any(quotas[row] < largest_quota for row in group):
             groups.append(group)
     return tuple(groups)
+
+
+def has_low_limit(member: Member) -> bool:
+    return is_limit_low(member.max_sample_count, member.reported_sample_count)
+
+
+def is_limit_low(max_sample_count: int | None, reported_sample_count: int) -> bool:
+    """Return whether a verified size is far below the reported one, as when it counts rows."""
+    return max_sample_count is not None and max_sample_count < LOW_LIMIT_FRACTION * reported_sample_count
 
 
 def count_distinct_samples(members: list[Member]) -> list[int]:

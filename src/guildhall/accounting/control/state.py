@@ -16,7 +16,7 @@ from guildhall.accounting.control.model_changes import (
     has_new_outputs,
     require_same_cooperative,
 )
-from guildhall.accounting.control.pay_rules import PayRules, SettlementRule
+from guildhall.accounting.control.pay_rules import PayRules, SettlementRule, apply_patch
 from guildhall.accounting.control.restores import RestoreState
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
@@ -84,8 +84,19 @@ class Member(Struct, frozen=True, array_like=True):
     @property
     def sample_count(self) -> int:
         """The size from which the member's quota is computed."""
-        reported_count = sum(node.sample_count for node in self.nodes.values() if node.certificate_serials)
+        reported_count = self.reported_sample_count
         return min(reported_count, self.max_sample_count or reported_count)
+
+    @property
+    def reported_sample_count(self) -> int:
+        return sum(node.sample_count for node in self.nodes.values() if node.certificate_serials)
+
+    @property
+    def mean_token_count(self) -> int:
+        """The tokens per sample that its nodes report, rounded down. 0 if none reports any."""
+        nodes = [node for node in self.nodes.values() if node.certificate_serials and node.mean_token_count]
+        token_count = sum(node.sample_count * node.mean_token_count for node in nodes)
+        return token_count // max(1, sum(node.sample_count for node in nodes))
 
     def get_node(self, node_id: str) -> Node:
         if node_id not in self.nodes:
@@ -127,6 +138,11 @@ class ControlState(Struct, frozen=True, kw_only=True):
     @property
     def currency(self) -> Currency:
         return resolve_currency(self.manifest.currency, self.currency_decimal_count)
+
+    @property
+    def latest_pay_rules(self) -> PayRules | None:
+        """Those that a change of the rules starts from."""
+        return self.scheduled_pay_rules.rules if self.scheduled_pay_rules else self.pay_rules
 
     @property
     def first_model_version(self) -> int:
@@ -373,7 +389,10 @@ def _apply_change(state: ControlState, event: events.Event, datasets: DatasetInd
             return replace(state, held_out_set=held_out_set)
         case events.PolicyChanged(policy):
             return replace(state, policy=policy)
-        case events.PayRulesScheduled():
+        case events.PayRulesScheduled(rules, first_month, cleared_member_ids):
+            if cleared_member_ids is not UNSET:
+                rules = apply_patch(state.latest_pay_rules, rules, cleared_member_ids)
+                change = events.PayRulesScheduled(rules, first_month)
             return replace(state, scheduled_pay_rules=change)
         case events.PayRulesAdopted(first_month):
             return _adopt_pay_rules(state, first_month)
@@ -465,7 +484,12 @@ def _change_node_data(
     state: ControlState, change: events.NodeDataChanged, event: events.Event, datasets: DatasetIndex
 ) -> ControlState:
     previous = state.get_member(change.member_id).get_node(change.node_id)
-    node = replace(previous, sample_count=change.sample_count, dataset_digest=change.dataset_digest)
+    node = replace(
+        previous,
+        sample_count=change.sample_count,
+        dataset_digest=change.dataset_digest,
+        mean_token_count=change.mean_token_count,
+    )
     if state.pay_rules and node.dataset_digest != previous.dataset_digest:
         if event.format_version < 4:
             node = replace(node, digest_sequence=event.sequence)

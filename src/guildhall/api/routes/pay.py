@@ -7,8 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from guildhall.accounting.control.months import Month, get_started_month
-from guildhall.accounting.control.pay_rules import MEMBER_TABLE_NAMES, PayRules
-from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.control.pay_rules import MEMBER_TABLE_NAMES, PayRules, create_patch
 from guildhall.api.access import PROFILE_READERS, READERS, can_access_member
 from guildhall.api.context import RequestContext
 from guildhall.api.explanations import explain_earnings
@@ -30,6 +29,8 @@ from guildhall.schemas.pay_schemas import Breakdown, Explanation, PayRulesInfo, 
 group = OperationGroup("pay")
 
 EXPLAINED_STEP_COUNT = 1000
+# This holds a length and a task for every member.
+MAX_RULES_BODY_BYTES = 2 << 20
 
 
 @group.add_operation("GET", "/v1/pay-rules", READERS)
@@ -41,21 +42,26 @@ async def get_pay_rules(context: RequestContext) -> PayRulesInfo:
         current=_select_visible_rules(context, control.pay_rules),
         scheduled=_select_visible_rules(context, schedule.rules) if schedule else None,
         first_scheduled_month=schedule.first_month if schedule else None,
-        version=compute_setting_version(_get_latest_rules(control)),
+        version=compute_setting_version(control.latest_pay_rules),
     )
 
 
-@group.add_operation("PUT", "/v1/pay-rules", ("operator",))
+@group.add_operation("PUT", "/v1/pay-rules", ("operator",), max_body_bytes=MAX_RULES_BODY_BYTES)
 async def schedule_pay_rules(
     context: RequestContext, body: PayRules, base_version: str | None = None
 ) -> PayRulesInfo:
     """Adopt pay rules when the next month opens, instead of any scheduled for that month.
 
     A change gets 409 if base_version is given and is not the version of the pay rules.
+    The body has the lengths and tasks of all members. One request changes those of at most 64 members, or of
+    about 300 whose IDs are short.
     """
-    body.validate_verified_data(context.view.control.manifest.model, context.view.control.members)
-    if body != (latest_rules := _get_latest_rules(context.view.control)):
-        require_base_version(latest_rules, base_version)
+    control = context.view.control
+    # An unchanged entry may name a task that a model change has removed.
+    patch, _ = create_patch(control.latest_pay_rules, body)
+    patch.validate_verified_data(control.manifest.model, control.members)
+    if body != control.latest_pay_rules:
+        require_base_version(control.latest_pay_rules, base_version)
     await schedule_next_pay_rules(context.ledger.metadata, body, context.append_change)
     await context.refresh_view()
     return await get_pay_rules(context)
@@ -132,10 +138,6 @@ def _select_visible_rules(context: RequestContext, rules: PayRules | None) -> Pa
         if table
     }
     return rules and replace(rules, **visible_tables)
-
-
-def _get_latest_rules(control: ControlState) -> PayRules | None:
-    return control.scheduled_pay_rules.rules if control.scheduled_pay_rules else control.pay_rules
 
 
 async def _resolve_revenue(context: RequestContext, month: Month, revenue_cents: int | None) -> int:

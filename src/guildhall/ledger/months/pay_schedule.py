@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 
 from guildhall.accounting.control.events import Change, PayRulesAdopted, PayRulesScheduled
 from guildhall.accounting.control.months import get_next_month
-from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.pay_rules import PayRules, create_patch
 from guildhall.accounting.control.state import ControlState
 from guildhall.errors import ConflictError
 from guildhall.ledger.control.admission import Precondition
@@ -42,6 +42,9 @@ async def schedule_next_pay_rules(
         if await adopt_due_pay_rules(metadata, view):
             continue
         change = PayRulesScheduled(rules, get_next_month(view.open_month))
+        if rules.mean_token_counts or rules.member_tasks:
+            patch, cleared_member_ids = create_patch(view.control.latest_pay_rules, rules)
+            change = PayRulesScheduled(patch, change.first_month, cleared_member_ids)
         # Without it, a delayed append could change the rules of a month that has opened.
         is_same_calendar = RevisionCondition(keys.CALENDAR, view.calendar_revision)
         try:

@@ -4,8 +4,9 @@ import hashlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import Any, TypeVar
 
+import msgspec
 import numpy as np
 
 from guildhall.accounting.control import events
@@ -108,7 +109,7 @@ class ExportedLedger:
         for record in self.records:
             for event in record.events:
                 if isinstance(event.change, events.PayRulesScheduled):
-                    scheduled_rules = event.change.rules
+                    scheduled_rules = _merge_tables(scheduled_rules, event.change)
                 if isinstance(event.change, events.PayRulesAdopted):
                     rules = scheduled_rules
             yield rules
@@ -126,3 +127,14 @@ class ExportedLedger:
         scores = np.pad(self.entries["score"], ((1, 0), (0, 0)))
         self.credit = np.maximum(scores, 0).cumsum(axis=0)
         self.penalty = np.maximum(-scores, 0).cumsum(axis=0)
+
+
+def _merge_tables(previous: PayRules | None, change: events.PayRulesScheduled) -> PayRules:
+    if not isinstance(change.cleared_member_ids, tuple):
+        return change.rules
+    tables: dict[str, Any] = {}
+    for name in "mean_token_counts", "member_tasks":
+        entries = (getattr(previous, name, None) or {}).items()
+        kept = {key: value for key, value in entries if key not in change.cleared_member_ids}
+        tables[name] = kept | (getattr(change.rules, name) or {})
+    return msgspec.structs.replace(change.rules, **tables)
