@@ -9,6 +9,7 @@ import msgspec
 
 from guildhall.accounting.control.enforced_profiles import EnforcedProfile
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.profiles import get_skill_names
 from guildhall.errors import InvalidInputError
 from guildhall.formats.migrations import migrate_config
 from guildhall.formats.versions import CONFIG_FORMAT, StoredFormat
@@ -237,6 +238,14 @@ class AgentConfig(Settings, frozen=True, kw_only=True):
     allow_trials: bool = False
     # From `guildhall node pin-profile`. With None, the node adopts the first keys that the service shows it.
     profile: EnforcedProfile | None = None
+
+    def __post_init__(self) -> None:
+        # That table usually ends the file, so it receives every appended line.
+        if self.profile and (names := self.profile.probes.keys() - get_skill_names(self.profile.rules)):
+            raise ValueError(
+                f"[profile.probes] has keys={sorted(names)}, which no pinned rule names as a skill; "
+                "move settings to the top of the file, above the first table"
+            )
 
 
 def load_config(path: Path, config_type: type[T], stored_format: StoredFormat = CONFIG_FORMAT) -> T:
