@@ -137,3 +137,22 @@ def test_settlement_survives_a_backup_and_a_restore(tmp_path, is_in_etcd):
     for name in REPLICA_NAMES:
         assert restore_replica(tmp_path / "backup", tmp_path / "restored" / name).lost_assets == []
     run_with_replicas(tmp_path / "restored", run_restored, chain)
+
+
+def test_backup_without_a_settlement_file_restores_and_recomputes_it(tmp_path):
+    chain, settlements = Chain(), []
+
+    async def run_original(replicas):
+        await replicas.commit_steps(3)
+        settlements.append(await settle_month(replicas))
+        await create_backup(replicas.metadata, replicas.client, tmp_path / "backup")
+
+    async def run_restored(replicas):
+        assert await create_treasury(replicas).get_settlement(MONTH) == settlements[0]
+
+    run_with_replicas(tmp_path / "original", run_original, chain)
+    sha256 = compute_sha256(keys.encode_value(settlements[0]))
+    (tmp_path / "backup/store/assets" / sha256).unlink()
+    for name in REPLICA_NAMES:
+        assert restore_replica(tmp_path / "backup", tmp_path / "restored" / name).lost_assets == [sha256]
+    run_with_replicas(tmp_path / "restored", run_restored, chain)

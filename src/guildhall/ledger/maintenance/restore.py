@@ -36,7 +36,7 @@ class RestoredLedger(NamedTuple):
     lost_versions: list[int]
     # At head, without the pending events.
     control: ControlState
-    # The SHA-256 of each asset that the ledger names, and that every replica lacked during the backup.
+    # The SHA-256 of each asset that the ledger names, and that the backup lacks.
     lost_assets: list[str]
 
 
@@ -57,16 +57,15 @@ def restore_replica(backup_directory: Path, data_directory: Path) -> RestoredLed
                 for record in _read_retained_records(destination, manifest, state)
                 if not _copy_blobs(source, destination, manifest, record)
             ]
-            _copy_assets(source, destination, manifest)
+            copied_assets = _copy_assets(source, destination, manifest)
         except BaseException:
             shutil.rmtree(destination.directory, ignore_errors=True)
             raise
         write_bootstrap(data_directory, add_initial_changes(manifest.key_values, [LedgerRestored()]))
     assets = state.assets.union(
-        list_event_assets(decode_pending_events(manifest.key_values)),
-        (digest.sha256 for digest in keys.decode_settlement_digests(manifest.key_values).values()),
+        list_event_assets(decode_pending_events(manifest.key_values)), _list_settlement_assets(manifest)
     )
-    return RestoredLedger(manifest.head, lost_versions, state.control, sorted(assets - set(manifest.assets)))
+    return RestoredLedger(manifest.head, lost_versions, state.control, sorted(assets - copied_assets))
 
 
 def _copy_records(source: StepStore, destination: StepStore, head: Head) -> LedgerState:
@@ -116,9 +115,17 @@ def _copy_blobs(
     return is_complete or not manifest.retention.is_retained(version)
 
 
-def _copy_assets(source: StepStore, destination: StepStore, manifest: BackupManifest) -> None:
+def _copy_assets(source: StepStore, destination: StepStore, manifest: BackupManifest) -> set[str]:
+    """Return the SHA-256 of the copied assets. A ledger recomputes a missing settlement when it is read."""
+    copied_assets = set()
     for sha256 in manifest.assets:
-        data = source.read_asset(sha256)
-        if data is None:
+        if (data := source.read_asset(sha256)) is not None:
+            destination.write_asset(data)
+            copied_assets.add(sha256)
+        elif sha256 not in _list_settlement_assets(manifest):
             raise IntegrityError(f"the backup's asset with sha256={sha256} is missing or damaged")
-        destination.write_asset(data)
+    return copied_assets
+
+
+def _list_settlement_assets(manifest: BackupManifest) -> list[str]:
+    return [digest.sha256 for digest in keys.decode_settlement_digests(manifest.key_values).values()]
