@@ -129,6 +129,7 @@ A last section named "The design in release 0.5.0" has the formulas and details 
 | [Regions and staleness](regions-and-staleness.md) | Regional routes against overlapping traversals, at 80 ms round trips. **Partly superseded** by [periods](periods.md). |
 | [Step rate](step-rate.md) | The remaining distance from the roofline, with AVX-512 and with AVX2 |
 | [Measurements for release 0.3](measurements-0.3.md) | Every run on one machine: other models, MiniLM, one slow member and the internet |
+| [Real TCP](real-tcp.md) | The step rate when links are not simulated |
 | [Measurements for release 0.5](measurements-0.5.md) | Every run beside release 0.4.0, faults, many machines and the ledger at scale |
 | [Measurements behind the manual](measurement-details.md) | The full tables for pay, disclosure and scoring, and the tolerances of the checks |
 | [Large models](large-models.md) | A calculation of what 100 million parameters would need |
