@@ -64,4 +64,4 @@ Events are delivered in order. The delay after a failure doubles from a second t
 A member chooses its host name, so the server resolves it before each attempt, checks every address, and connects to a checked one. Link-local, multicast and reserved addresses are always refused.
 Certificates are verified against the host's trust store, which `SSL_CERT_FILE` overrides. No proxy is used, and no log or error contains the URL.
 
-Outboxes are in backups, and in no record or export. A restore therefore brings back the webhooks of the backup, and may repeat events with new IDs.
+Outboxes are in backups, and in no record or export. A restore therefore brings back the webhooks of the backup, and may repeat events with new IDs. They stay [suspended](bugs/restore-revives-webhook.md) until the review.

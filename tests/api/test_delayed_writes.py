@@ -24,9 +24,11 @@ from guildhall.config.cluster import ConfigurationTracker
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Example, encode_examples
 from guildhall.errors import UnavailableError
+from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.configuration import write_configuration
 from guildhall.ledger.keyspace.transactions import Put
 from guildhall.ledger.months.treasury import Treasury
+from guildhall.ledger.trials import change_trial
 from guildhall.schemas.operations import TICKET_HEADER, TRAITS_BY_OPERATION
 from guildhall.transport.certificates import Authority, create_key_and_request
 from tests.api.test_races import MemoryAssets
@@ -227,6 +229,15 @@ async def create_api(write=None, earlier_write=None):
         await ledger.restore_from_dump()
     for change in (pool_change, SPARE_TOKEN, events.TokenIssued("e" * 64, "operator")):
         await ledger.metadata.append_change(change)
+    api = connect_api(ledger)
+    if earlier_write == TRIALS[1]:
+        await api.complete_write(TRIALS[0])
+    if earlier_write:
+        await api.complete_write(earlier_write)
+    return api
+
+
+def connect_api(ledger):
     store = DelayingStore(ledger.store)
     metadata = ledger.create_metadata(store)
     treasury = Treasury(store, metadata, ledger.replicas)
@@ -238,12 +249,7 @@ async def create_api(write=None, earlier_write=None):
         Authority.create("agents"),
     )
     transport = httpx.ASGITransport(create_app(services))
-    api = MemoryApi(ledger, store, httpx.AsyncClient(transport=transport, base_url="https://localhost"))
-    if earlier_write == TRIALS[1]:
-        await api.complete_write(TRIALS[0])
-    if earlier_write:
-        await api.complete_write(earlier_write)
-    return api
+    return MemoryApi(ledger, store, httpx.AsyncClient(transport=transport, base_url="https://localhost"))
 
 
 def test_every_write_is_covered():
@@ -362,6 +368,44 @@ async def test_retry_does_not_undo_the_response_to_its_first_attempt():
     await api.complete_write(PAUSES[1])
     with api.expect_no_write():
         assert (await send_attempt(2)).status_code == 412
+
+
+@parametrize_pairs([pair for pair in OPPOSITE_PAIRS if "enrollment" not in pair[0].operation])
+@run_async
+async def test_retry_of_a_completed_write_changes_only_its_ticket(write, opposite):
+    api = await create_api(write, opposite)
+    send_attempt = await api.prepare_request(write)
+    (await send_attempt()).raise_for_status()
+    # A running trial would stay in any case.
+    await change_trial(api.store, "alder", lambda trial: trial and replace(trial, evaluated_count=200), 0)
+    expected = dict(api.ledger.store.values)
+
+    (await send_attempt(2)).raise_for_status()
+
+    changed_keys = [key for key, value in api.ledger.store.values.items() if expected.get(key) != value]
+    assert [key for key in changed_keys if not key.startswith(keys.TICKETS)] == []
+
+
+@pytest.mark.parametrize("path", ["validation-set", "held-out-set"])
+@run_async
+async def test_delayed_upload_does_not_override_a_model_change(path):
+    api = await create_api()
+    write = Write(f"PUT /v1/{path}", "operator", create_upload("delayed"))
+    send_attempt = await api.prepare_request(write)
+    control = (await api.ledger.metadata.read_view()).control
+    change = events.ModelChanged(
+        manifest=control.manifest,
+        validation_set=control.validation_set,
+        held_out_set=None,
+        probes={},
+        keeps_weights=True,
+    )
+    await api.ledger.metadata.append_change(change)
+    await api.ledger.commit_step()
+
+    with api.expect_no_write():
+        assert (await send_attempt()).status_code == 412
+    await api.complete_write(write)
 
 
 @pytest.mark.parametrize("later_count", [1, MAX_EARLIER_REQUEST_COUNT, MAX_EARLIER_REQUEST_COUNT + 1])

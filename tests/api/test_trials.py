@@ -8,7 +8,7 @@ from guildhall.accounting.control import events
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm, Profile
 from guildhall.api.routes.trials import MAX_TRIAL_SECONDS
 from guildhall.api.trial_reports import compute_forgone_cents, create_report
-from guildhall.ledger.trials import DraftScore, Trial, change_trial
+from guildhall.ledger.trials import DraftScore, Trial, change_trial, read_running_trials
 from guildhall.wire.trial_messages import TrialMeasurement
 from tests.api.test_delayed_writes import Write, create_api
 from tests.support.coroutines import run_async
@@ -77,6 +77,17 @@ async def test_trial_expires(monkeypatch):
     await call_api(api, "PUT", {"rules": RULES})
     monkeypatch.setattr(time, "time", lambda: later_time)
     assert (await call_api(api, "GET"))["state"] == "expired"
+
+
+@run_async
+async def test_trial_that_a_wrong_clock_has_ended_is_reported_as_expired_and_starts_again():
+    api = await create_api()
+    await call_api(api, "PUT", {"rules": RULES})
+    await change_trial(api.store, "alder", lambda trial: trial, time.time() + 2 * MAX_TRIAL_SECONDS)
+
+    assert (await call_api(api, "GET"))["state"] == "expired"
+    assert (await call_api(api, "PUT", {"rules": RULES}))["state"] == "running"
+    assert "alder" in await read_running_trials(api.store)
 
 
 @pytest.mark.parametrize(

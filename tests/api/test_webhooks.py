@@ -24,7 +24,7 @@ from guildhall.ledger.export import stream_export
 from guildhall.ledger.training.leadership import LeaderStatus, decode_node_indexes, encode_node_indexes
 from guildhall.schemas.webhooks import WebhookEvent, WebhookRequest
 from guildhall.transport.certificates import Authority, _create_serial_number
-from tests.api.test_delayed_writes import WEBHOOK, WEBHOOKS, Write, create_api
+from tests.api.test_delayed_writes import WEBHOOK, WEBHOOKS, Write, connect_api, create_api
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import MemoryLedger
 from tests.support.waiting import wait_until_async
@@ -241,10 +241,37 @@ async def test_url_and_secret_reach_no_export_or_log_and_survive_a_restore(recei
     assert receiver.secret not in str(await get_webhook(api))
 
     await api.ledger.restore_from_dump()
+    await api.ledger.metadata.append_change(events.MemberReinstated("alder"))
     await run_senders(restored_sender := sender.WebhookSender(api.ledger))
     clock.offset += 10
     await run_senders(restored_sender)
     assert len(receiver.list_events("webhook.set")) == 2
+
+
+@pytest.mark.parametrize("is_enrolled", [True, False])
+@run_async
+async def test_restored_webhook_is_listed_and_receives_nothing_before_its_review(receiver, is_enrolled):
+    async def list_suspended_webhooks():
+        response = await (await api.prepare_request(Write("GET /v1/restore", "operator")))()
+        return response.json()["suspended_webhook_member_ids"]
+
+    ledger = (await create_subscribed_api(receiver)).ledger
+    if not is_enrolled:
+        await ledger.metadata.append_change(events.MemberRemoved("alder"))
+    await ledger.commit_step()
+    await ledger.restore_from_dump()
+    api = connect_api(ledger)
+
+    await run_senders(sender.WebhookSender(ledger))
+    assert receiver.requests == []
+    assert await list_suspended_webhooks() == ["alder"]
+
+    if is_enrolled:
+        await api.complete_write(Write("POST /v1/restore/review", "operator", {"member_ids": ["alder"]}))
+    else:
+        await api.complete_write(Write(WEBHOOK.operation, "operator", create_request(receiver)))
+    await run_senders(sender.WebhookSender(ledger))
+    assert receiver.requests and await list_suspended_webhooks() == []
 
 
 @run_async

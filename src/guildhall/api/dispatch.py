@@ -25,7 +25,7 @@ from guildhall.api.operations import Operation
 from guildhall.api.overload import OverloadError
 from guildhall.api.rate_limits import QueueFullError
 from guildhall.api.responses import encode_error, encode_problem, encode_result
-from guildhall.api.tickets import Ticket, read_write_guard
+from guildhall.api.tickets import Ticket, read_write_guard, require_later_ticket
 from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, UnavailableError
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace.write_guard import GuardedStore, StaleReadError
@@ -164,6 +164,10 @@ class Exchange:
             if any(condition.mod_revision > context.view.revision for condition in guard.conditions):
                 await context.refresh_view()
             self._authenticate_caller(context.view)
+            first_version = context.view.control.first_model_version
+            if subject and self._operation.traits.is_set_by_model_change and first_version:
+                step = await self._services.reader.get_step(context.view, first_version - 1)
+                require_later_ticket(ticket, subject, step.record)
             self._require_connection()
             context.guard = guard
             with contextlib.suppress(StaleReadError):

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import asdict
 
 from guildhall.accounting.control.epochs import get_generation
+from guildhall.accounting.records import StepRecord
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace import keys
@@ -87,7 +88,7 @@ async def read_write_guard(
         return WriteGuard(conditions)
     key = keys.TICKETS + subject
     earlier_requests: tuple[tuple[int, str], ...] = ()
-    is_committed = False
+    is_committed = is_retry = False
     if value := result.values.get(key):
         stored = msgspec.json.decode(value.value, type=StoredTicket)
         if ticket.is_superseded_by(stored):
@@ -99,7 +100,19 @@ async def read_write_guard(
     replacement = StoredTicket(
         **asdict(ticket), earlier_requests=earlier_requests[-MAX_EARLIER_REQUEST_COUNT:]
     )
-    return WriteGuard(conditions, (Put(key, keys.encode_value(replacement)),), is_committed)
+    return WriteGuard(conditions, (Put(key, keys.encode_value(replacement)),), is_committed, is_retry)
+
+
+def require_later_ticket(ticket: Ticket, subject: str, model_change: StepRecord) -> None:
+    """Raise SupersededError if ticket precedes model_change, which has replaced subject without a ticket."""
+    if (
+        ticket.generation == get_generation(model_change.epoch)
+        and ticket.revision < model_change.begin_revision
+    ):
+        raise SupersededError(
+            f"a later model change has set {subject=} and replaces this request; check the current state, "
+            "and repeat this request if it still applies"
+        )
 
 
 def _create_refusal(subject: str, ticket: Ticket, stored: StoredTicket) -> ConflictError:

@@ -42,6 +42,8 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
     for member in client.list_members():
         if member.is_enrolled and member.needs_review:
             table.add_row("review", "member and nodes", member.member_id, format_nodes(member))
+    for member_id in status.suspended_webhook_member_ids:
+        table.add_row("review", "webhook", member_id)
     for member_id in status.unconfirmed_member_ids:
         table.add_row("confirmation", "profile", member_id)
     if table.rows:
@@ -71,7 +73,7 @@ def reinstate_credentials(
         tokens = [find_token(known_tokens, token_id) for token_id in token_ids or []]
     if not is_confirmed:
         typer.confirm(
-            f"Have you checked that none of these {len(member_ids)} members, their nodes and "
+            f"Have you checked that none of these {len(member_ids)} members, their nodes, their webhooks and "
             f"{len(tokens)} tokens was removed or revoked after the backup, by you or by its holder?",
             abort=True,
         )

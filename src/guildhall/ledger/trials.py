@@ -36,6 +36,8 @@ class Trial(msgspec.Struct, frozen=True, omit_defaults=True):
     start_timestamp: int
     expiry_timestamp: int
     is_stopped: bool = False
+    # Set by the first process whose clock has passed expiry_timestamp, so that all others agree with it.
+    is_expired: bool = False
     refusing_node_ids: tuple[str, ...] = ()
     skill_totals: MemberTotals = {}
     failed_count: int = 0
@@ -65,7 +67,7 @@ class Trial(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.evaluated_count + self.failed_count >= self.update_count
 
     def is_running(self, now: float) -> bool:
-        return not (self.is_stopped or self.is_completed or now >= self.expiry_timestamp)
+        return not (self.is_stopped or self.is_expired or self.is_completed or now >= self.expiry_timestamp)
 
     def add_failure(self) -> Self:
         return replace(self, failed_count=self.failed_count + 1)
@@ -117,6 +119,8 @@ async def change_trial(
     reads = _list_reads(member_id)
     result = await store.run_transaction([], reads)
     while trial := change(_decode_trial(result)):
+        if now >= trial.expiry_timestamp:
+            trial = replace(trial, is_expired=True)
         key, other_key = (read.key for read in (reads if trial.is_running(now) else reads[::-1]))
         conditions = [create_revision_condition(result, read.key) for read in reads]
         writes = Put(key, keys.encode_value(trial)), Delete(other_key)

@@ -513,6 +513,8 @@ class RestoreStatus(Struct, frozen=True, kw_only=True):
     unreviewed_member_ids: list[str]
     unconfirmed_member_ids: list[str]
     needs_reconciliation: bool
+    # Such a webhook receives nothing until its member is reinstated, or until it is set again.
+    suspended_webhook_member_ids: list[str] = []
 
 
 class ReviewRequest(RequestBody, frozen=True):

@@ -22,6 +22,8 @@ class Traits(NamedTuple):
     # `guildhall profile apply` sends this request. A member's nodes keep training after its token has
     # expired, so that token can still submit a veto.
     serves_veto: bool = False
+    # A model change also replaces the subject.
+    is_set_by_model_change: bool = False
 
     @property
     def requires_ticket(self) -> bool:
@@ -34,7 +36,7 @@ TRAITS_BY_OPERATION = {
     "GET /v1/cooperative": Traits(serves_veto=True),
     "GET /v1/export": Traits("bulk"),
     "GET /v1/held-out-set": Traits("bulk"),
-    "PUT /v1/held-out-set": Traits("bulk", subject="held-out-set"),
+    "PUT /v1/held-out-set": Traits("bulk", subject="held-out-set", is_set_by_model_change=True),
     "GET /v1/history": Traits("bulk"),
     "GET /v1/identity": Traits(serves_veto=True),
     "DELETE /v1/members/{member_id}": Traits(subject="membership/{member_id}"),
@@ -86,7 +88,7 @@ TRAITS_BY_OPERATION = {
     "PUT /v1/training/policy": Traits(subject="policy"),
     "PUT /v1/training/retention": Traits(subject="retention"),
     "GET /v1/validation-set": Traits("bulk"),
-    "PUT /v1/validation-set": Traits("bulk", subject="validation-set"),
+    "PUT /v1/validation-set": Traits("bulk", subject="validation-set", is_set_by_model_change=True),
     "GET /v1/validation-set/sensitivity": Traits("bulk"),
 }
 # One group for each operation.

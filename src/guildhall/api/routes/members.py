@@ -57,6 +57,8 @@ async def set_sample_limit(
 ) -> schemas.MemberInfo:
     """Limit the sample count from which a member's quota is computed, whatever its nodes report."""
     context.view.control.get_member(member_id)
+    if context.guard.is_repeated:
+        return await get_member(context, member_id)
     return await _change_membership(context, SampleLimitChanged(member_id, body.max_sample_count))
 
 

@@ -56,6 +56,8 @@ async def schedule_pay_rules(
     The body has the lengths and tasks of all members. One request changes those of at most 64 members, or of
     about 300 whose IDs are short.
     """
+    if context.guard.is_repeated:
+        return await get_pay_rules(context)
     control = context.view.control
     # An unchanged entry may name a task that a model change has removed.
     patch, _ = create_patch(control.latest_pay_rules, body)

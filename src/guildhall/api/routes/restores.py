@@ -15,7 +15,9 @@ from guildhall.api.access import STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
 from guildhall.api.routes.tokens import describe_token
+from guildhall.api.webhooks.sender import decode_outbox
 from guildhall.errors import ConflictError, NotFoundError
+from guildhall.ledger.keyspace import keys
 
 group = OperationGroup("restores")
 
@@ -34,7 +36,18 @@ async def get_restore_status(context: RequestContext) -> schemas.RestoreStatus:
         unreviewed_member_ids=[member.member_id for member in members if member.needs_review],
         unconfirmed_member_ids=[member.member_id for member in members if member.needs_confirmation],
         needs_reconciliation=restore.needs_reconciliation,
+        suspended_webhook_member_ids=[] if restore.step is None else await _list_suspended_webhooks(context),
     )
+
+
+async def _list_suspended_webhooks(context: RequestContext) -> list[str]:
+    result = await context.store.run_transaction([], [keys.create_prefix_read(keys.WEBHOOKS)])
+    return [
+        member_id
+        for member_id, member in context.view.control.members.items()
+        if (outbox := decode_outbox(result.values.get(keys.WEBHOOKS + member_id)))
+        and outbox.is_suspended(context.view, member)
+    ]
 
 
 @group.add_operation("POST", "/v1/restore/review", ("operator",), max_body_bytes=MAX_BODY_BYTES)

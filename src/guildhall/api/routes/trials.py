@@ -34,7 +34,7 @@ async def start_trial(context: RequestContext, member_id: str, body: TrialReques
         is_same = (
             stored and stored.is_running(now) and TrialRequest(stored.rules, stored.update_count) == body
         )
-        return None if is_same else trial
+        return None if is_same or (stored and context.guard.is_repeated) else trial
 
     return await _change_trial(context, member_id, replace_trial)
 

@@ -25,6 +25,8 @@ async def set_webhook(context: RequestContext, member_id: str, body: WebhookRequ
     decode_secret(body.secret)
     result = await context.store.run_transaction([], [Get(key)])
     previous = decode_outbox(result.values.get(key))
+    if previous and context.guard.is_repeated:
+        return _describe_webhook(previous)
     outbox = outboxes.set_webhook(previous, body, context.view, member, time.time())
     result = await context.store.run_transaction(
         [create_revision_condition(result, key)], [Put(key, keys.encode_value(outbox)), Get(key)]

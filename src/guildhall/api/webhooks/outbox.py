@@ -11,6 +11,7 @@ from typing import NamedTuple, Self
 from msgspec import Struct
 from msgspec.structs import replace
 
+from guildhall.accounting.control.epochs import get_generation
 from guildhall.accounting.control.state import Member
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.schemas.webhooks import WebhookEvent, WebhookEventType, WebhookRequest
@@ -61,6 +62,12 @@ class Outbox(Struct, frozen=True, omit_defaults=True):
     last_error: str | None = None
     delivered_count: int = 0
     dropped_count: int = 0
+    # That of the ledger in which the operator set webhook; see accounting.control.epochs.
+    generation: int = 0
+
+    def is_suspended(self, view: LedgerView, member: Member) -> bool:
+        """The operator may have removed or replaced a restored webhook after the backup."""
+        return member.needs_review and self.generation != get_generation(view.epoch)
 
     def add_event(self, view: LedgerView, member_id: str, fact: Fact, now: float) -> Self:
         event_id = f"evt_{secrets.token_hex(16)}"
@@ -96,6 +103,7 @@ def set_webhook(
     """A new webhook is not told of earlier edits and months. A replacement receives the pending events."""
     outbox = outbox or Outbox(webhook, frozenset(_list_past_facts(view, member)))
     outbox = replace(outbox, webhook=webhook, wait=None, failure_count=0, last_error=None)
+    outbox = replace(outbox, generation=get_generation(view.epoch))
     return outbox.add_event(view, member.member_id, Fact("webhook.set", {}), now)
 
 

@@ -88,6 +88,8 @@ class WebhookSender:
             # An older view than the outbox would announce an earlier state.
             if member_id in self._busy_member_ids or revision > view.revision:
                 continue
+            if outbox.is_suspended(view, member):
+                continue
             updated = add_new_events(outbox, view, member, self._stoppages, time.time())
             if self._is_due(member_id, outbox) or updated is not outbox:
                 self._busy_member_ids.add(member_id)

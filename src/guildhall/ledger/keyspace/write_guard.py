@@ -37,6 +37,8 @@ class WriteGuard:
     writes: tuple[Put, ...] = ()
     # Whether a transaction is known to have performed writes.
     is_committed: bool = False
+    # Whether an earlier attempt of the same request has taken effect, and no other request since.
+    is_repeated: bool = False
 
     def list_reads(self) -> list[Get]:
         return [Get(condition.key) for condition in self.conditions]
