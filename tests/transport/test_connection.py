@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import socket
 import time
 from dataclasses import replace
 from unittest.mock import Mock
@@ -11,6 +12,7 @@ import uvloop
 from guildhall.transport.connection import (
     FRAME_HEADER,
     MAX_QUEUED_MESSAGES,
+    TCP_RTO_MAX_MS,
     Channel,
     Connection,
     ConnectionClosedError,
@@ -20,7 +22,7 @@ from guildhall.transport.connection import (
     serve_connections,
 )
 from guildhall.transport.tls import create_tls_context
-from guildhall.wire.protocols import WireProtocol
+from guildhall.wire.protocols import AGENT_PROTOCOL, WireProtocol
 
 TIMEOUT_SECONDS = 60
 
@@ -89,6 +91,51 @@ def test_messages_arrive_in_order_across_fragments_and_a_full_queue(link):
             return [await connection.receive_message() for _ in payloads]
 
     assert [bytes(message.data) for message in uvloop.run(run_scenario())] == payloads
+
+
+@pytest.mark.parametrize(
+    ("part_count", "part_seconds", "expected_count"),
+    [(1, 5, 0), (10, 0.001, 0), (10, 0.06, 4 * 4), (10, 0.5, 4 * 9)],
+)
+def test_only_frames_that_arrive_slowly_report_a_transfer(
+    monkeypatch, part_count, part_seconds, expected_count
+):
+    now, handle_transfer, connection = time.monotonic(), Mock(), Connection({})
+    monkeypatch.setattr("guildhall.transport.connection.time", Mock(monotonic=lambda: now))
+    connection._channel, connection._transport = CHANNEL, Mock()
+    connection.report_transfers(handle_transfer)
+    frame = encode_frame(Message(memoryview(bytes(1000))), PROTOCOL)
+    for _ in range(4):
+        now += 1
+        for index in range(part_count):
+            now += part_seconds
+            data = frame[index * len(frame) // part_count : (index + 1) * len(frame) // part_count]
+            connection.get_buffer(len(data))[: len(data)] = data
+            connection.buffer_updated(len(data))
+
+    assert (len(connection._messages), handle_transfer.call_count) == (4, expected_count)
+
+
+@pytest.mark.parametrize("option", [TCP_RTO_MAX_MS, 9999], ids=["this kernel", "earlier kernel"])
+def test_both_ends_of_an_agents_link_notice_soon_that_a_partition_has_healed(link, monkeypatch, option):
+    monkeypatch.setattr("guildhall.transport.connection.TCP_RTO_MAX_MS", option)
+    channel = replace(CHANNEL, protocol=AGENT_PROTOCOL)
+
+    def get_max_backoff_seconds(connection):
+        get_option = connection._socket.getsockopt
+        with contextlib.suppress(OSError):
+            return get_option(socket.IPPROTO_TCP, option) / 1000
+        assert get_option(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+        # No retransmission timeout exceeds the time since the first transmission.
+        return (get_option(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) or 240_000) / 2000
+
+    async def run_scenario():
+        async with accept_connections(link, channel) as connections:
+            client = await open_connection(link.endpoint, link.client_context, "ledger", channel, 10)
+            with contextlib.closing(client):
+                return [get_max_backoff_seconds(each) for each in (client, await connections.get())]
+
+    assert max(uvloop.run(run_scenario())) <= 3
 
 
 def test_receive_buffer_follows_the_received_bytes_and_is_released_between_frames():

@@ -29,6 +29,7 @@ from guildhall.wire.agent_messages import (
     FirstRequest,
     Ping,
     Pong,
+    Receiving,
     Route,
     ShareReply,
     TrialReply,
@@ -43,6 +44,9 @@ from guildhall.wire.step_messages import Message
 # Receiving pauses while this many requests are unanswered.
 MAX_CONCURRENT_REQUESTS = 32
 EXCLUSION_WARNING_INTERVAL_SECONDS = 60.0
+# After a reply that took this long, the next runs on the thread, so that pings are answered meanwhile. The
+# estimate of a request covers neither a slow disk nor long rows.
+MAX_BLOCKING_SECONDS = 0.25
 
 # Receives a request, its reply and the function that sends a message. It may call that function at any time.
 ReplyInterceptor = Callable[[Message, Message, Callable[[Message], None]], None]
@@ -81,6 +85,7 @@ class AgentService:
         self._tasks = asyncio.TaskGroup()
         self._errors: asyncio.Queue[Exception] = asyncio.Queue()
         self._threaded_request_count = 0
+        self._reply_seconds = 0.0
         self._next_warning_time = time.monotonic()
 
     async def run(self) -> None:
@@ -96,6 +101,7 @@ class AgentService:
         with contextlib.closing(connection):
             self._follow_route(endpoint, await receive_first_route(connection))
             connection.offer_messages(functools.partial(self._answer_inline, connection))
+            connection.report_transfers(lambda: self._send_with_consent(connection, Receiving()))
             while True:
                 request = await receive_request(connection)
                 if isinstance(request, Route):
@@ -143,6 +149,7 @@ class AgentService:
         if (
             not isinstance(request, VisitRequest)
             or self._threaded_request_count
+            or self._reply_seconds > MAX_BLOCKING_SECONDS
             or self._runner.estimate_seconds(request) > MAX_INLINE_SECONDS
             or not self._computations.is_thread_idle
         ):
@@ -165,7 +172,9 @@ class AgentService:
     def _compute_reply(self, request: VisitRequest) -> Message:
         try:
             self._check_request(request)
+            start_time = time.monotonic()
             reply = self._runner.run_request(request)
+            self._reply_seconds = time.monotonic() - start_time
             self._log_reply(request, reply)
             return reply
         except DatasetChangedError:

@@ -167,6 +167,7 @@ class WorkerServer:
         if not isinstance(hello, agent_messages.Hello):
             raise ProtocolError(f"node_id={connection.peer.name!r} sent {type(hello).__name__} before Hello")
         session = AgentSession(connection, connection.peer, hello)
+        connection.report_transfers(lambda: session.record_transfer(time.monotonic()))
         is_invalid = False
         try:
             self._perform_actions(
@@ -194,6 +195,8 @@ class WorkerServer:
         if isinstance(message, agent_messages.Pong):
             queue_seconds = cast(Connection, session.link).measure_queue_seconds()
             self.sessions.record_pong(session, message.send_time, now, queue_seconds)
+        elif isinstance(message, agent_messages.Receiving):
+            session.record_transfer(now)
         elif isinstance(message, agent_messages.TrialReply):
             self.trials.handle_reply(session, message)
         elif isinstance(message, agent_messages.VisitReply) and (trainer := self._trainer):
