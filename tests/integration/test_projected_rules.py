@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.audit.exports import audit_export
-from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxTotalSkillGain
+from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxTotalSkillGain, list_projected_rules
 from guildhall.config import AgentConfig, load_config
 from guildhall.errors import PermissionDeniedError
 from guildhall.member.preview import preview_draft
@@ -34,7 +34,8 @@ def apply_rules(cluster, member_id, rules):
         draft = create_draft(client, member_id)
         with pytest.raises(PermissionDeniedError, match="switching on the projection"):
             client.edit_profile(member_id, draft.base_version, rules, allows_signing=False)
-        return apply_draft(client, replace(draft, rules=rules)).effective_step
+        assert not list_projected_rules(client.get_profile(member_id).rules)
+        return apply_draft(client, replace(create_draft(client, member_id), rules=rules)).effective_step
 
 
 def check_member(cluster, member_id, rules, start_step):

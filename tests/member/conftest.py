@@ -21,6 +21,7 @@ def client(tmp_path):
         return SimpleNamespace(certificate_pem=authority.sign_agent_request(csr_pem, member_id, node_id)[0])
 
     client = Mock(ca_file=tmp_path / "ca.crt", enroll_node=Mock(side_effect=sign_request))
+    client.key_directories = (tmp_path / "keys",)
     client.ca_file.write_text(authority.certificate_pem)
     client.get_identity.return_value = TokenInfo("0" * 64, "enrollment", "clinic")
     client.get_signing_context.return_value = Mock(signed_profile=None, recovery_key=None, node_count=1)

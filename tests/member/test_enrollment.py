@@ -8,8 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.cli import node
+from guildhall.client.key_files import create_recovery_key, write_key
 from guildhall.config import AgentConfig, load_config
 from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
+from guildhall.member import enrollment
 from guildhall.member.enrollment import enroll_node, renew_node
 from guildhall.schemas import TokenInfo
 from guildhall.transport.certificates import Authority
@@ -103,3 +105,18 @@ def test_empty_argument_does_not_enroll_the_working_directory(client, data_files
     with pytest.raises(InvalidInputError, match="empty argument"):
         node.enroll_node.__wrapped__(client, "first", tmp_path / "node", [""])
     client.enroll_node.assert_not_called()
+
+
+@pytest.mark.parametrize("key_directory_name", ["node", "node/keys", "node/.config/guildhall/keys"])
+def test_failed_enrollment_keeps_the_keys_that_it_has_registered(
+    client, data_files, tmp_path, monkeypatch, key_directory_name
+):
+    def create_first_keys(*_):
+        key_paths.append(write_key(client.key_directories[0], create_recovery_key("test", "clinic")))
+
+    client.key_directories, key_paths = (tmp_path / key_directory_name,), []
+    monkeypatch.setattr(enrollment, "create_first_keys", create_first_keys)
+    with pytest.raises(OSError):
+        enroll_node(client, "first", tmp_path / "node", data_files, data_directory=data_files[0] / "index")
+    assert [path for path in (tmp_path / "node").rglob("*") if path.is_file()] == key_paths
+    assert enroll_node(client, "first", tmp_path / "node", data_files).exists() and key_paths[0].exists()

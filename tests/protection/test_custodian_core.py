@@ -160,6 +160,16 @@ def test_sum_omits_exactly_the_shares_whose_min_member_count_it_cannot_meet(min_
         assert not released.data
 
 
+@pytest.mark.parametrize(
+    ("last_demand", "is_met"),
+    [({}, True), ({"discount": 500}, True), ({"discount": 990}, False), ({"trains_encoder": False}, False)],
+)
+def test_share_that_hides_no_word_does_not_count_toward_a_min_member_count(last_demand, is_met):
+    submission = Submission(UPDATES, (3, 1, 1), last_context_fields=last_demand)
+
+    assert release_all(submission).omissions == ({} if is_met else {0: "SMALL_GROUP"})
+
+
 def test_refused_and_missing_shares_do_not_count_toward_a_min_member_count():
     submission = Submission([UPDATES[0], 30 * UPDATES[1], UPDATES[2]], (2, 1, 1), MAX_NORM)
 

@@ -49,7 +49,16 @@ def create_basis(directions):
 class Submission:
     """The shares of updates, which are in step units. Each has the noise of one sample, and a floor of 8."""
 
-    def __init__(self, updates, min_counts=(1, 1, 1), max_norm=1e9, core=None, step=STEP, deviation=0.0):
+    def __init__(
+        self,
+        updates,
+        min_counts=(1, 1, 1),
+        max_norm=1e9,
+        core=None,
+        step=STEP,
+        deviation=0.0,
+        last_context_fields=None,
+    ):
         self.core, self.step = core or CustodianCore(AUTHORITY.key, checker_count=2), step
         self.checkers = defaultdict(lambda: Checker(self.core.opener))
         length = len(updates[0])
@@ -65,6 +74,8 @@ class Submission:
             context = ShareContext(
                 index, 10**6, 8 * 10**6, deviation, multiple, deviation / multiple, min_counts[index % 3]
             )
+            if last_context_fields and index == len(updates) - 1:
+                context = replace(context, **last_context_fields)
             noise = draw_noise(NOISE_SEED, step, index, length, context.noise_deviation)
             units = round_with_noise(update, noise, multiple)
             share = subtract_mask(units, expand_mask_bits(seeds.mask, length))

@@ -1,15 +1,19 @@
 import itertools
 from unittest.mock import AsyncMock, Mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.control.events import SkillRegistered
+from guildhall.accounting.profiles import DenyAll, MaxSkillGain, Profile
 from guildhall.config import Disclosure, Endpoint
 from guildhall.errors import PermissionDeniedError
 from guildhall.transport.agent_handshake import receive_first_route
 from guildhall.transport.tls import PeerIdentity
 from guildhall.wire.agent_messages import MESSAGE_VERSION, Hello, Route
-from guildhall.wire.step_messages import SessionKey
+from guildhall.wire.step_messages import SessionKey, UpdateDemands
+from guildhall.worker.actions import Send
 from guildhall.worker.admission import ROUTE_INTERVAL_SECONDS, AgentAdmission
 from guildhall.worker.core import ROUTE_EXPIRY_SECONDS
 from guildhall.worker.sessions import AgentSession, SessionRegistry
@@ -52,14 +56,35 @@ def test_only_the_preflight_fails_for_a_node_that_every_step_would_skip(
     assert expected_reason in action.reason if is_preflight else isinstance(action.message, Route)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the preflight counts members of any disclosure"
+@pytest.mark.parametrize(
+    ("disclosure", "other_minimums", "other_rules", "is_accepted"),
+    [
+        (Disclosure.PROTECTED, (0, 0), (), False),
+        (Disclosure.PROTECTED, (0, 1), (), False),
+        (Disclosure.PROTECTED, (1, 0), (), True),
+        (Disclosure.PROTECTED, (9, 0), (), False),
+        (Disclosure.PROTECTED, (1, 0), (DenyAll(),), False),
+        (Disclosure.PROTECTED, (1, 0), (MaxSkillGain("own", is_projected=True),), False),
+        (Disclosure.PROTECTED, (), (), True),
+        (Disclosure.OPERATOR, (0, 0), (), False),
+        (Disclosure.OPERATOR, (0, 2), (), True),
+        (Disclosure.OPERATOR, (1, 0), (), True),
+    ],
 )
-def test_preflight_fails_for_the_only_protected_member_if_it_demands_two(worker):
+def test_preflight_counts_only_the_members_that_a_step_would_count(
+    worker, disclosure, other_minimums, other_rules, is_accepted
+):
     running, control = next(iter(worker.sessions.by_link.values())), worker.core.control
-    hello = replace(running.hello, is_preflight=True, disclosure=Disclosure.PROTECTED, min_member_count=2)
+    members = {
+        key: member if key == running.peer.member_id else replace(member, profile=Profile(1, other_rules))
+        for key, member in control.members.items()
+    }
+    skills = {"own": SkillRegistered("own", "0" * 64, 64, labels=("no", "yes"))}
+    control = replace(control, members=members, skills=control.skills | skills)
+    worker.admission.demands = UpdateDemands(np.array([other_minimums] * len(members), "<u2").tobytes())
+    hello = replace(running.hello, is_preflight=True, disclosure=disclosure, min_member_count=2)
     *_, action = worker.admission.admit_agent(AgentSession("new", running.peer, hello), control)
-    assert hasattr(action, "reason")
+    assert isinstance(action, Send) == is_accepted
 
 
 def test_admitted_agent_is_told_every_worker():
@@ -74,7 +99,7 @@ def test_admitted_agent_is_told_every_worker():
 @run_async
 async def test_agent_refuses_a_worker_of_an_earlier_release():
     connection = Mock(receive_message=AsyncMock(return_value=Route(())))
-    with pytest.raises(PermissionDeniedError, match=r"before 0\.5\.0: the operator must upgrade"):
+    with pytest.raises(PermissionDeniedError, match=r"before 0\.6\.0: the operator must upgrade"):
         await receive_first_route(connection)
 
 

@@ -20,6 +20,7 @@ from guildhall.agent.update_log import UpdateLogger
 from guildhall.agent.visits import VisitRunner, prepare_passes
 from guildhall.agent.warm_up import warm_up_agent
 from guildhall.config import AgentConfig, Disclosure, FileSource
+from guildhall.config.stored_profile import get_profile_path
 from guildhall.data.consent import find_missing_consent, get_disclosure
 from guildhall.data.index.cleanup import erase_removed_text
 from guildhall.data.sources import Dataset
@@ -171,7 +172,7 @@ async def _serve_config(
     floor_spec = resolve_local_copy(model.spec)
     visit_log = VisitLog(get_log_directory(config.data_directory, config.name))
     log_reply = UpdateLogger(visit_log).log_reply
-    guard = ProfileGuard(config.data_directory / f"profile-{config.name}.toml", config.profile, model.digest)
+    guard = ProfileGuard(get_profile_path(config), config.profile, model.digest)
     responder = TrialResponder(config.model)
 
     async def serve_dataset(dataset: Dataset) -> None:

@@ -7,19 +7,14 @@ from pathlib import Path
 from guildhall.accounting.control.enforced_profiles import ClaimedProfile, EnforcedProfile, accept_claim
 from guildhall.accounting.profiles import DenyAll, describe_rules, get_probe_skill
 from guildhall.accounting.records import compute_sha256
-from guildhall.config import Settings, encode_config, load_config
-from guildhall.errors import InvalidInputError, ProfileRefusedError
+from guildhall.config import encode_config
+from guildhall.config.stored_profile import StoredProfile, load_enforced_profile
+from guildhall.errors import ProfileRefusedError
 from guildhall.formats.versions import CONFIG_FORMAT
 from guildhall.system.durable_files import create_directory, write_file_atomically
 from guildhall.wire.agent_messages import BackwardRequest, ShareRequest, VisitRequest
 
 logger = logging.getLogger(__name__)
-
-
-class _StoredProfile(Settings, frozen=True):
-    enforced: EnforcedProfile
-    # The configured profile from which enforced descends. Pinning another one discards enforced.
-    pinned: EnforcedProfile | None = None
 
 
 class ProfileGuard:
@@ -29,7 +24,7 @@ class ProfileGuard:
         self._path = path
         self._pinned = pinned
         self._model_digest = model_digest
-        self._enforced = self._stored = self._load_profile()
+        self._enforced = self._stored = load_enforced_profile(path, pinned)
         self._accepted_claim: ClaimedProfile | None = None
         self._write_lock = threading.Lock()
 
@@ -65,16 +60,6 @@ class ProfileGuard:
             # sent, which the service can cause anyway.
             threading.Thread(target=self._store_profile).start()
 
-    def _load_profile(self) -> EnforcedProfile | None:
-        if not self._path.exists():
-            return self._pinned
-        try:
-            stored = load_config(self._path, _StoredProfile)
-        except InvalidInputError as error:
-            logger.warning("the stored profile is unreadable, so the configured one applies: %s", error)
-            return self._pinned
-        return stored.enforced if self._pinned in (None, stored.pinned) else self._pinned
-
     def _store_profile(self) -> None:
         with self._write_lock:
             enforced = self._enforced
@@ -83,7 +68,7 @@ class ProfileGuard:
             try:
                 create_directory(self._path.parent, 0o700)
                 write_file_atomically(
-                    self._path, encode_config(_StoredProfile(enforced, self._pinned), CONFIG_FORMAT)
+                    self._path, encode_config(StoredProfile(enforced, self._pinned), CONFIG_FORMAT)
                 )
                 self._stored = enforced
             except OSError as error:

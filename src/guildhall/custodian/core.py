@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from guildhall.accounting.steps.noise_floor import count_admitted_members
+from guildhall.accounting.steps.member_counts import find_unmet_demands
 from guildhall.custodian.jobs import (
     AcceptedShare,
     CheckJob,
@@ -159,9 +159,9 @@ class CustodianCore:
                 f"member_indexes omit {sorted(unnamed_indexes)}, which have shares in {batch.step}"
             )
         accepted = [share for _, share in sorted(batch.results.items()) if share]
-        member_count = count_admitted_members(share.context.min_member_count for share in accepted)
-        included = [share for share in accepted if share.context.min_member_count <= member_count]
-        excluded = [share for share in accepted if share.context.min_member_count > member_count]
+        unmet = find_unmet_demands({share.context.member_index: share.context.demand for share in accepted})
+        included = [share for share in accepted if share.context.member_index not in unmet]
+        excluded = [share for share in accepted if share.context.member_index in unmet]
         omissions: dict[int, Omission] = {
             **dict.fromkeys(request.member_indexes - batch.results.keys(), "NO_CUSTODIAN"),
             **{index: "INVALID" for index, share in batch.results.items() if not share},

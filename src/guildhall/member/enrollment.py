@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.manifest import Manifest, ModelSpec
 from guildhall.client import Client
+from guildhall.client.key_files import RECOVERY_KEY_SUFFIX, SIGNING_KEY_SUFFIX
 from guildhall.config import (
     AgentConfig,
     DialectName,
@@ -53,8 +54,9 @@ def enroll_node(
 ) -> Path:
     """Consume the client's enrollment token, and return the agent configuration in output_directory.
 
-    output_directory must be absent or empty, and is empty after a failure. The request that consumes the
-    token comes last, after every file has been created. model_factory must repeat the cooperative's factory
+    output_directory must be absent or empty, and is empty after a failure, apart from the member's keys.
+    The request that consumes the token comes last, after every file has been created.
+    model_factory must repeat the cooperative's factory
     if that is a custom one. replace_existing allows taking over a node_id that has a valid certificate.
     disclosure="operator" consents to the service seeing the node's activations, labels and gradients.
     "members" also consents to updates without noise, which reveal its words to the other members.
@@ -83,7 +85,12 @@ def enroll_node(
     )
     config_path = output_directory / CONFIG_FILE
     key_pem, csr_pem = create_key_and_request()
-    with create_output_directory(output_directory):
+
+    def has_member_keys(path: Path) -> bool:
+        is_key_file = path.name.endswith((SIGNING_KEY_SUFFIX, RECOVERY_KEY_SUFFIX))
+        return is_key_file or client.key_directories[0].resolve().is_relative_to(path.resolve())
+
+    with create_output_directory(output_directory, has_member_keys):
         if recovery_key is None:
             create_first_keys(client, token.member_id, report_key_files)
         write_config(

@@ -9,7 +9,9 @@ from datetime import UTC, datetime, timedelta
 
 from msgspec.structs import replace
 
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile, accept_claim
 from guildhall.config import AgentConfig, Disclosure, Endpoint, FileSource, TlsConfig
+from guildhall.config.stored_profile import get_profile_path, load_enforced_profile
 from guildhall.data.consent import DISCLOSURE_RISKS, SHARE_DISCLOSURE, find_missing_consent, get_disclosure
 from guildhall.data.file_dataset import FileDataset
 from guildhall.data.index.indexer import choose_process_count
@@ -142,12 +144,20 @@ async def _check_workers(config: AgentConfig, model: FlatModel | None) -> list[C
         precise_output=model.precise_output if model else (),
         message_version=MESSAGE_VERSION,
         min_member_count=min_member_count,
+        disclosure=get_disclosure(config),
     )
     results = await asyncio.gather(*(_check_worker(worker, config.tls, hello) for worker in config.workers))
     checks = [check for check, _ in results]
+    if claim := next((route.profile for _, route in results if route and route.profile), None):
+        checks.append(_run_check("profile", lambda _: _check_profile(config, claim, digest), config))
     if get_disclosure(config) == Disclosure.PROTECTED and config.custodian_key:
         checks.append(_check_custodian(config.custodian_key, [route for _, route in results if route]))
     return checks
+
+
+def _check_profile(config: AgentConfig, claim: ClaimedProfile, model_digest: str) -> str:
+    accept_claim(load_enforced_profile(get_profile_path(config), config.profile), claim, model_digest)
+    return "this node accepts the member's current rules and keys"
 
 
 def _check_custodian(custodian_key: str, routes: list[Route]) -> Check:

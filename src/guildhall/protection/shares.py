@@ -26,6 +26,7 @@ def create_share_context(
     discount: int,
     min_member_count: int,
     projection_key: bytes = b"",
+    trains_encoder: bool = True,
 ) -> ShareContext:
     terms = compute_noise_terms(spec, row_count, discount)
     share_format = choose_share_format(learning_rate, batch_size, row_count, discount)
@@ -38,6 +39,8 @@ def create_share_context(
         share_format.noise_deviation,
         min_member_count,
         projection_key,
+        discount,
+        trains_encoder,
     )
 
 

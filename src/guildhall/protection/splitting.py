@@ -84,6 +84,7 @@ class ShareSplitter:
             discount=request.discount,
             min_member_count=self._min_member_count,
             projection_key=compute_projection_key(request.profile.rules, request.profile.probes),
+            trains_encoder=not (projection and projection.omitted_length),
         )
         unit = compute_step_unit(request.learning_rate, request.batch_size) * context.unit_multiple
         norm = norms.total * (1 - request.discount / DISCOUNT_SCALE) / unit

@@ -202,6 +202,8 @@ class Route(Message, frozen=True, omit_defaults=True):
     all_workers: tuple[Endpoint, ...] = ()
     # Only in the answer to a Hello.
     message_version: int = 0
+    # Only in the answer to a preflight: what the next visit would claim.
+    profile: ClaimedProfile | None = None
 
 
 class Rejection(Message, frozen=True):

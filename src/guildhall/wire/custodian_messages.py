@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from guildhall.accounting.steps.member_counts import MemberDemand
 from guildhall.accounting.steps.noise_floor import NoiseTerms
 from guildhall.wire.agent_messages import SealedSeed, Seconds
 from guildhall.wire.step_messages import Message, StepKey
@@ -38,6 +39,13 @@ class ShareContext(Struct, frozen=True, array_like=True):
     min_member_count: int
     # See NoiseTerms.
     projection_key: Annotated[bytes, Meta(max_length=32)] = b""
+    # See MemberDemand.
+    discount: int = 0
+    trains_encoder: bool = True
+
+    @property
+    def demand(self) -> MemberDemand:
+        return MemberDemand(self.min_member_count, self.discount, self.trains_encoder)
 
     @property
     def terms(self) -> NoiseTerms:

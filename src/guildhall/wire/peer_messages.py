@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from guildhall.accounting.entries import Reason
+from guildhall.accounting.steps.member_counts import MemberDemand
 from guildhall.accounting.steps.noise_floor import NoiseTerms
 from guildhall.wire.step_messages import Message
 
@@ -72,7 +73,7 @@ class NoisyUpdate(NamedTuple):
 
     member_index: int
     terms: NoiseTerms
-    min_member_count: int
+    demand: MemberDemand
     # None if the update is protected.
     noise_seed: bytes | None
 

@@ -99,6 +99,14 @@ class UpdateRoutes(Message, frozen=True):
         return msgpack.decode(zstandard.decompress(self.data), type=dict[str, tuple[str, ...]])
 
 
+class UpdateDemands(Message, frozen=True):
+    """The latest reports of all members' nodes, with which a worker answers a preflight."""
+
+    # Of little-endian uint16. For each member index, the lowest min_member_count of its nodes with
+    # "protected", and of those with "operator". 0 if it has none, and 1 until one of its nodes is ready.
+    minimums: bytes
+
+
 class StartTraining(Message, frozen=True):
     """Fixes the workers of the epoch, and the committed model from which they start."""
 

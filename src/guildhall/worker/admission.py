@@ -3,15 +3,19 @@
 import math
 from collections.abc import Container, Iterable, Iterator
 
+import numpy as np
 from msgspec.structs import replace
 
+from guildhall.accounting.control.enforced_profiles import ClaimedProfile
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.manifest import Manifest, ReferenceOutput
-from guildhall.config import Endpoint
+from guildhall.accounting.profiles import DenyAll
+from guildhall.accounting.steps.member_counts import MemberDemand, find_unmet_demands, trains_encoder
+from guildhall.config import Disclosure, Endpoint
 from guildhall.errors import IntegrityError
 from guildhall.models.code_identity import find_code_mismatch
 from guildhall.wire.agent_messages import MESSAGE_RELEASE, MESSAGE_VERSION, Hello, Route
-from guildhall.wire.step_messages import SessionKey
+from guildhall.wire.step_messages import SessionKey, UpdateDemands
 from guildhall.worker.actions import Reject, Send
 from guildhall.worker.duplicates import DuplicateArbiter
 from guildhall.worker.sessions import AgentSession, SessionRegistry
@@ -41,6 +45,7 @@ class AgentAdmission:
         # By member_id, the sessions that have not been sent their current route.
         self._outdated_sessions: dict[str, list[AgentSession]] = {}
         self._next_route_time = -math.inf
+        self.demands = UpdateDemands(b"")
 
     def verify_manifest(self, manifest: Manifest) -> None:
         """Raises IntegrityError unless the worker's model is the one that manifest requires."""
@@ -70,8 +75,13 @@ class AgentAdmission:
             return [Reject(session.link, reason)]
         route = Route(self._list_route(session), message_version=MESSAGE_VERSION)
         if session.hello.is_preflight:
-            if control and (reason := _find_skip_reason(session, control)):
-                return [Reject(session.link, reason)]
+            if control:
+                if reason := _find_skip_reason(session, control, self.demands):
+                    return [Reject(session.link, reason)]
+                member = control.members[session.peer.member_id]
+                rules = member.profile.rules
+                claim = ClaimedProfile(rules, control.get_probes(rules), member.signed_profile)
+                route = replace(route, profile=claim)
             return [Send(session.link, replace(route, session_keys=session_keys))]
         node = session.find_node(control) if control else None
         incumbent = self._sessions.find_session(session.peer.member_id, node) if node else None
@@ -153,7 +163,7 @@ def _find_rejection_reason(session: AgentSession, control: ControlState | None) 
     return None
 
 
-def _find_skip_reason(session: AgentSession, control: ControlState) -> str | None:
+def _find_skip_reason(session: AgentSession, control: ControlState, demands: UpdateDemands) -> str | None:
     """Return why every step would skip the node. That fails a preflight, but rejects no agent."""
     member_id, min_member_count = session.peer.member_id, session.hello.min_member_count
     if control.members[member_id].needs_confirmation:
@@ -161,9 +171,36 @@ def _find_skip_reason(session: AgentSession, control: ControlState) -> str | Non
             f"{member_id=} trains only once it has confirmed its profile: run `guildhall restore confirm` "
             "after a restore, and `guildhall profile confirm` after a model change"
         )
-    if min_member_count > (member_count := len(control.list_enrolled_members())):
-        return f"this node demands {min_member_count=}, but the cooperative has {member_count=}"
+    if min_member_count > 1 and not _can_meet_demand(session, control, demands):
+        return (
+            f"this node demands {min_member_count=}, but too few members count toward that: their nodes have "
+            "another disclosure or a higher demand, or their rules stop training the encoder; "
+            "see docs/privacy.md"
+        )
     return None
+
+
+def _can_meet_demand(session: AgentSession, control: ControlState, message: UpdateDemands) -> bool:
+    """Return whether a step could apply the node's update, if it visited every member without a discount."""
+    minimums = dict(enumerate(np.frombuffer(message.minimums, "<u2").reshape(-1, 2).tolist()))
+    own_member, hello = control.members[session.peer.member_id], session.hello
+    is_protected = hello.disclosure == Disclosure.PROTECTED
+    minimums[own_member.index] = (hello.min_member_count, 0) if is_protected else (0, hello.min_member_count)
+    protected: dict[int, MemberDemand] = {}
+    others: dict[int, MemberDemand] = {}
+    for member in control.list_enrolled_members():
+        if member is own_member or DenyAll() not in member.profile.rules:
+            for demands, count in zip((protected, others), minimums.get(member.index, (1, 1)), strict=True):
+                if count:
+                    demands[member.index] = MemberDemand(
+                        count, 0, trains_encoder(control, member.profile.rules)
+                    )
+    unmet_indexes = find_unmet_demands(protected)
+    if is_protected:
+        return own_member.index not in unmet_indexes
+    included = {index: demand for index, demand in protected.items() if index not in unmet_indexes}
+    others = {index: demand for index, demand in others.items() if index not in included}
+    return own_member.index not in find_unmet_demands(others, included.values())
 
 
 def _find_version_mismatch(hello: Hello) -> str | None:

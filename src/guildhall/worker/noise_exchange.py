@@ -15,11 +15,8 @@ import numpy as np
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.records import SupplementaryNoise
 from guildhall.accounting.steps.fingerprints import Fingerprinter
-from guildhall.accounting.steps.noise_floor import (
-    compute_deviation,
-    compute_supplement_weights,
-    count_admitted_members,
-)
+from guildhall.accounting.steps.member_counts import find_unmet_demands
+from guildhall.accounting.steps.noise_floor import compute_deviation, compute_supplement_weights
 from guildhall.dataplane.host import HostGroup
 from guildhall.dataplane.peers import PeerNetwork
 from guildhall.formats.weights import Vector
@@ -87,8 +84,11 @@ class NoiseExchange:
         skip_reasons: dict[int, Reason] = {}
         if protected and not self._release.is_requested:
             skip_reasons = await self._release.request_sum(protected, combine_seeds("salt", seeds))
-        unadmitted = _list_unadmitted(others, len(protected) - len(skip_reasons))
-        if skip_reasons := skip_reasons | dict.fromkeys(unadmitted, Reason.SMALL_GROUP):
+        unadmitted = find_unmet_demands(
+            {each.member_index: each.demand for each in others},
+            [each.demand for each in protected if each.member_index not in skip_reasons],
+        )
+        if skip_reasons := skip_reasons | dict.fromkeys(sorted(unadmitted), Reason.SMALL_GROUP):
             self._peers.send_message(self._worker_names, ReleaseOutcome(topic, skip_reasons))
             return
         # The other workers continue while this one adds.
@@ -143,8 +143,3 @@ class NoiseExchange:
 
 def _select_protected(updates: Sequence[NoisyUpdate]) -> list[NoisyUpdate]:
     return [update for update in updates if update.noise_seed is None]
-
-
-def _list_unadmitted(updates: Sequence[NoisyUpdate], other_member_count: int) -> list[int]:
-    member_count = count_admitted_members([each.min_member_count for each in updates], other_member_count)
-    return [each.member_index for each in updates if each.min_member_count > member_count]

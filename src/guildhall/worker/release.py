@@ -8,6 +8,7 @@ import numpy as np
 
 from guildhall.accounting.entries import FINGERPRINT_SIZE, Reason
 from guildhall.accounting.records import SupplementaryNoise
+from guildhall.accounting.steps.member_counts import find_unmet_demands
 from guildhall.accounting.steps.noise_floor import (
     compute_deviation,
     compute_supplement_weights,
@@ -97,7 +98,7 @@ class SumRelease:
         deviation = compute_deviation(self._plan.learning_rate, self._plan.batch_size, weight)
         return (
             released.data.nbytes == 4 * self._length
-            and max(update.min_member_count for update in included) <= len(included)
+            and not find_unmet_demands({update.member_index: update.demand for update in included})
             and bool(np.isfinite(rows).all())
             and is_noise_fingerprint(
                 released.supplement_fingerprint, deviation / self._step_unit, self._length

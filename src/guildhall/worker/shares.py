@@ -15,6 +15,7 @@ import numpy as np
 
 from guildhall.accounting.control.state import Member
 from guildhall.accounting.entries import FINGERPRINT_SIZE, Reason, Status
+from guildhall.accounting.steps.member_counts import trains_encoder
 from guildhall.accounting.steps.noise_floor import count_floor_samples
 from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.codecs.shares import Share, compute_step_unit
@@ -133,6 +134,7 @@ class ShareCollector:
             discount=self._plan.discounts[member.index],
             min_member_count=min_member_count,
             projection_key=self._control.compute_projection_key(member),
+            trains_encoder=trains_encoder(self._control, member.profile.rules),
         )
         self._unsent_shares.append(_ReceivedShare(share, context, reply.sealed_seed, row_count, verdict))
         if len(self._unsent_shares) >= compute_group_size(len(share)):

@@ -100,7 +100,7 @@ def lower_the_floor(monkeypatch):
 
 def ignore_min_member_count(monkeypatch):
     for module in core, noise_exchange:
-        monkeypatch.setattr(module, "count_admitted_members", lambda *_: 1000)
+        monkeypatch.setattr(module, "find_unmet_demands", lambda *_: set())
 
 
 def omit_the_rules(monkeypatch):
@@ -110,9 +110,7 @@ def omit_the_rules(monkeypatch):
 
 
 def withhold_every_sum(monkeypatch):
-    monkeypatch.setattr(
-        noise_exchange, "_list_unadmitted", lambda updates, _: [each.member_index for each in updates]
-    )
+    monkeypatch.setattr(noise_exchange, "find_unmet_demands", lambda demands, _: set(demands))
 
 
 def plan_a_single_protected_member_in_every_other_step(monkeypatch):

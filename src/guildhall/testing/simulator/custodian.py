@@ -52,8 +52,14 @@ class ReleaseLog:
         if not contexts:
             check_equal(f"{subject}, which has no member,", job.result, ReleasedSum(job.omissions))
             return
-        if len(contexts) < max(context.min_member_count for context in contexts):
-            raise ViolationError(f"{subject} has fewer members than one of {contexts} demands")
+        for context in contexts:
+            peer_count = sum(
+                each.trains_encoder >= context.trains_encoder
+                and 2 * (1000 - each.discount) >= 1000 - context.discount
+                for each in contexts
+            )
+            if peer_count < context.min_member_count:
+                raise ViolationError(f"{subject} has fewer members than {context} demands")
         actual = np.frombuffer(job.result.data, np.int32).astype(np.int64)
         for context, share_seeds, _ in job.included:
             share = expand_share(step, context, share_seeds, np.empty(len(actual), np.float32))

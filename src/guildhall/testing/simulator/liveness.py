@@ -98,8 +98,12 @@ def _can_meet_demand(shape: ClusterShape, entries: Entries, row: int) -> bool:
         if disclosures[row] == Disclosure.PROTECTED
         else disclosures != Disclosure.MEMBERS
     )
+    scales = 1000 - entries["discount"].astype(np.int64)
+    is_large_enough = 2 * scales >= scales[row]
+    is_peer &= is_large_enough
     applied_count = np.count_nonzero(is_peer & (entries["status"] == Status.APPLIED))
     is_candidate = (disclosures == disclosures[row]) & (entries["reason"] == Reason.SMALL_GROUP)
+    is_candidate &= is_large_enough
     return any(
         applied_count + np.count_nonzero(is_candidate & (min_counts <= count)) >= count
         for count in range(min_counts[row], len(entries) + 1)
