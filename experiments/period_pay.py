@@ -24,9 +24,9 @@ from guildhall.accounting.entries import Entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.steps.schedule import (
     Integers,
-    advance_backlogs,
     compute_max_catch_up,
     compute_step_quotas,
+    write_backlogs,
 )
 from guildhall.config import load_config
 from guildhall.data.sources import Dataset
@@ -107,7 +107,8 @@ def run_training(
             trainer.catch_up_counts = dict(zip(allocation.quotas, counts.tolist(), strict=True))
             trainer.late_ids = set(member_ids[late_rows[generator.random(len(late_rows)) < LATE_FRACTION]])
             results.append(trainer.run_step(step))
-            backlogs = advance_backlogs(backlogs, step_quotas, results[-1].entries)
+            write_backlogs(results[-1].entries, backlogs, step_quotas)
+            backlogs = results[-1].entries["backlog"].astype(np.int64)
             if (step + 1) % SAVE_INTERVAL == 0 or step + 1 == step_count:
                 print(f"{step=} validation_loss={results[-1].validation_loss:.4f}", flush=True)
                 np.savez(

@@ -58,12 +58,13 @@ def audit_steps(records, last_step, rows=(), record_fields=None, **columns):
     return entries
 
 
-def test_genuine_steps_pass_with_a_constant_batch(records):
+def test_genuine_steps_pass_with_a_varying_number_of_samples(records):
     steps = [audit_steps(records, step) for step in range(DUE_STEP, DUE_STEP + 4)]
 
     assert [entries["period_exponent"].tolist() for entries in steps] == 4 * [[2, 0, 0, 0]]
     assert [entries["sample_count"][DISTANT_ROW] for entries in steps] == [8, 0, 0, 0]
-    assert [entries["sample_count"].sum() for entries in steps] == 4 * [records[-1].batch_size] == 4 * [14]
+    assert [entries["sample_count"].sum() for entries in steps] == [20, 12, 12, 12]
+    assert records[-1].batch_size == 14
 
 
 @pytest.mark.parametrize(
@@ -78,8 +79,9 @@ def test_genuine_steps_pass_with_a_constant_batch(records):
         (0, DISTANT_ROW, NO_VISIT | {"reason": Reason.NOT_DUE}, "the schedule gives none"),
         (1, DISTANT_ROW, {"reason": Reason.LATE}, "the schedule gives not_due"),
         (1, DISTANT_ROW, {"sample_count": 2}, "sample_count=2; the schedule gives not_due"),
-        # Its own quota is at least 4, but in this step it must make room.
-        (0, NEARBY_ROW, {"sample_count": 4}, "sample_count=4 with quota=[23]"),
+        (0, NEARBY_ROW, {"sample_count": 5}, "sample_count=5 with quota=4"),
+        # It may not fill the batch for the distant member.
+        (1, NEARBY_ROW, {"sample_count": 5}, "sample_count=5 with quota=4"),
         (1, NEARBY_ROW, {"period_exponent": 1}, "the schedule gives not_due"),
         (
             1,
@@ -104,7 +106,8 @@ def test_model_change_ends_every_period_even_if_it_withholds_every_member(record
     # That compares the reasons with the control state, which has no model change here.
     monkeypatch.setattr(f"{__name__}.verify_entries", lambda *_: None)
 
-    entries = audit_steps(records, DUE_STEP + 1, slice(None), **NO_VISIT, reason=reason, period_exponent=0)
+    columns = NO_VISIT | {"reason": reason, "period_exponent": 0, "awaits_first_visit": 1}
+    entries = audit_steps(records, DUE_STEP + 1, slice(None), **columns)
 
     assert entries["period_exponent"].tolist() == [0, 0, 0, 0]
     with pytest.raises(IntegrityError, match="period=1 after period=4"):

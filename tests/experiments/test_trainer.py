@@ -22,7 +22,7 @@ def test_score_of_a_single_member_on_the_whole_set_is_the_loss_reduction_of_the_
     assert result.scores.item() == pytest.approx(expected_score, abs=200)
 
 
-def test_member_with_a_period_supplies_its_quota_in_one_visit_and_the_batch_stays_constant():
+def test_member_with_a_period_supplies_its_quota_in_one_visit_and_changes_no_other_quota():
     cohort = Cohort(name="clean.no-rules", member_count=8, min_node_gigabytes=1.0, max_node_gigabytes=1.0)
     policy = TrainingPolicy(target_batch_size=64)
     workload = Workload(seed=1, cohorts=(cohort,), policy=policy, validation_sample_count=64)
@@ -31,5 +31,5 @@ def test_member_with_a_period_supplies_its_quota_in_one_visit_and_the_batch_stay
     trainer.periods = {next(iter(cooperative.agents)): 2}
     due_entries, next_entries = (trainer.run_step(step).entries for step in range(2))
     assert (due_entries["sample_count"][0], next_entries["reason"][0]) == (16, Reason.NOT_DUE)
-    assert due_entries["sample_count"].sum() == next_entries["sample_count"].sum() == 64
+    assert due_entries["sample_count"][1:].tolist() == next_entries["sample_count"][1:].tolist() == [8] * 7
     assert get_periods(next_entries).tolist() == [2] + [1] * 7

@@ -2,7 +2,6 @@
 
 import re
 
-import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.audit.exports import audit_export
@@ -40,7 +39,7 @@ def count_samples(entries):
     return sum(visit.sample_count for entry in entries for visit in entry.path)
 
 
-def test_distant_member_supplies_its_whole_quota_in_a_constant_batch(tmp_path):
+def test_distant_member_supplies_its_whole_quota_and_changes_no_other_quota(tmp_path):
     spec = create_spec_with_periods()
     distant_member = replace(spec.members[0], rules=(MaxSkillGain("insurance-risk"),))
     spec = replace(spec, members=(distant_member, *spec.members[1:]))
@@ -55,7 +54,6 @@ def test_distant_member_supplies_its_whole_quota_in_a_constant_batch(tmp_path):
     run.verify_steps()
     audit_export(tmp_path / "ledger.export")
     steps = run.steps[first_step:end_step]
-    assert {count_samples(step.entries) for step in steps} == {steps[0].batch_size}
     assert {entry.period for step in steps for entry in step.entries[1:]} == {1}
     assert {step.entries[0].reason for step in steps} == {None, "max_skill_gain", "not_due"}
     # Any step in which all members have period 1 shows their quotas.
@@ -66,8 +64,7 @@ def test_distant_member_supplies_its_whole_quota_in_a_constant_batch(tmp_path):
     )
     means = [count_samples(step.entries[row] for step in steps) / len(steps) for row in range(MEMBER_COUNT)]
     assert means[0] == quotas[0]
-    # Each step rounds the nearby members' shares.
-    assert means[1:] == pytest.approx(quotas[1:], abs=0.5)
+    assert all([count_samples([each]) for each in step.entries[1:]] == quotas[1:] for step in steps)
 
 
 def test_distant_member_verifies_its_entry(tmp_path):

@@ -10,7 +10,7 @@ from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import Reason, create_entries, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.records import decode_record
-from guildhall.accounting.steps.schedule import advance_backlogs, list_backlogs
+from guildhall.accounting.steps.schedule import list_backlogs, write_backlogs
 from guildhall.errors import IntegrityError
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
@@ -28,6 +28,9 @@ SHAPE = ClusterShape(nodes_per_member=1, target_batch_size=24, has_pay_rules=Tru
         (635, Reason.ABSENT, 0, 1, 640),
         (700, Reason.ABSENT, 0, 1, 700),
         (5, Reason.UNRESPONSIVE, 0, 128, 10),
+        (5, Reason.NO_CUSTODIAN, 13, 1, 15),
+        (5, Reason.SMALL_GROUP, 0, 1, 15),
+        (5, Reason.UNDEFINED_LOSS, 0, 1, 15),
         (5, Reason.NONE, 13, 1, 2),
         (5, Reason.MAX_SKILL_GAIN, 13, 1, 2),
         # The node has fewer rows than the quota.
@@ -42,7 +45,8 @@ def test_only_missed_visits_add_to_a_bounded_backlog(backlog, reason, sample_cou
     entries = create_entries(1)
     entries["reason"], entries["sample_count"] = reason, sample_count
     entries["period_exponent"] = period.bit_length() - 1
-    assert advance_backlogs(np.array([backlog]), np.array([10]), entries).tolist() == [expected_backlog]
+    write_backlogs(entries, np.array([backlog]), np.array([10]))
+    assert entries["backlog"].tolist() == [expected_backlog]
 
 
 def test_member_that_has_never_been_visited_has_no_backlog():
@@ -50,7 +54,7 @@ def test_member_that_has_never_been_visited_has_no_backlog():
     for reason in Reason.ABSENT, Reason.ABSENT, Reason.NONE, Reason.ABSENT, Reason.ABSENT:
         previous_backlogs, entries = list_backlogs(entries, 1), create_entries(1)
         entries["reason"], entries["sample_count"] = reason, 10 * (reason == Reason.NONE)
-        entries["backlog"] = advance_backlogs(previous_backlogs, np.array([10]), entries)
+        write_backlogs(entries, previous_backlogs, np.array([10]))
         backlogs.append(entries["backlog"][0])
     assert backlogs == [0, 0, 0, 10, 20]
 
@@ -60,13 +64,13 @@ def test_member_that_has_never_been_visited_has_no_backlog():
     [
         ("members", 6, 200, 10**5, 250),
         ("protected", 64, 200, 10**5, 250),
-        # The noise floor of a larger visit would exceed that of the other members.
-        ("protected", 6, 300, 10**5, 300),
-        ("operator", 6, 120, 10**5, 128),
+        # These visits raise the noise floor.
+        ("protected", 6, 300, 10**5, 375),
+        ("operator", 6, 120, 10**5, 150),
         ("protected", 64, 1000, 2100, 1050),
     ],
 )
-def test_catch_up_respects_the_noise_floor_and_the_rows_of_a_protected_node(
+def test_catch_up_is_limited_only_by_the_rows_of_a_protected_node(
     disclosure, member_count, quota, row_count, expected_quota
 ):
     reports = [
@@ -110,7 +114,12 @@ def test_briefly_paused_member_supplies_its_whole_quota(records):
 
 
 @pytest.mark.parametrize(
-    ("column", "message"), [("backlog", "backlog=1; expected 0"), ("sample_count", "quota=8")]
+    ("column", "message"),
+    [
+        ("backlog", "backlog=1; expected 0"),
+        ("sample_count", "quota=8"),
+        ("awaits_first_visit", "awaits_first_visit=1; expected 0"),
+    ],
 )
 def test_audit_replays_the_backlogs(records, column, message):
     genesis = create_genesis(SHAPE.get_node_ids(), target_batch_size=24, pay_rules=PAY_RULES)

@@ -53,7 +53,7 @@ def test_new_leader_keeps_the_periods_until_it_has_measurements():
 
 
 @pytest.mark.parametrize("distant_count", [1, 30, 150, 390])
-def test_changing_round_trips_never_change_the_batch_or_a_period_midway(distant_count):
+def test_changing_round_trips_bound_the_batch_and_change_no_period_midway(distant_count):
     generator = np.random.default_rng(distant_count)
     periods = ONES
     for step in range(1, 600):
@@ -63,7 +63,7 @@ def test_changing_round_trips_never_change_the_batch_or_a_period_midway(distant_
         periods = choose_periods(step, QUOTAS, periods, round_trips, STEP_SECONDS, 128)
 
         assert not len(find_illegal_period_changes(previous_periods, periods, step))
-        assert compute_step_quotas(QUOTAS, periods, step).sum() == QUOTAS.sum()
+        assert compute_step_quotas(QUOTAS, periods, step).sum() <= 1.75 * QUOTAS.sum()
 
 
 def record_steps(first_visits, worker_indexes=(0, 0, 0, 0), other_seconds=0.04):

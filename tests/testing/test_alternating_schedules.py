@@ -42,7 +42,8 @@ def test_member_that_alternating_alignments_always_skip_is_reported():
 def test_visit_outside_the_recorded_schedule_is_refused():
     chain = create_expensive_chain(700)
     record = decode_record(chain.payloads[-1].record)
-    aligned_record = replace(record, is_aligned=True)
+    aligned_record = replace(record, is_aligned=True, format_version=5)
+    verify_entries(record, chain.entries[-1], chain.control)
     verify_entries(replace(aligned_record, format_version=4), chain.entries[-1], chain.control)
     for invalid_record in replace(record, format_version=4), aligned_record:
         with pytest.raises(IntegrityError, match="the schedule gives profile_cost"):

@@ -12,13 +12,13 @@ from guildhall.testing.simulator.model import create_genesis
 @pytest.mark.parametrize(
     ("period_exponents", "expected_rules"), [((1, 2, 0), []), ((2, 1, 0), [ScheduleRule.QUOTA])]
 )
-def test_batch_that_no_nearby_member_can_fill_may_be_too_small_but_not_too_large(
+def test_earlier_batch_that_no_nearby_member_can_fill_may_be_too_small_but_not_too_large(
     period_exponents, expected_rules
 ):
     """The only nearby member leaves in step 6. One member is due then, and the other has period 4."""
     node_ids = {member_id: [f"{member_id}-node"] for member_id in ("small", "large", "nearby")}
     genesis = decode_record(create_genesis(node_ids, target_batch_size=24, small_member_count=1).record)
-    schedule = ReferenceSchedule()
+    genesis, schedule = replace(genesis, format_version=5), ReferenceSchedule()
     schedule.skip_step(genesis)
     entries = create_entries(3)
     entries["member_index"] = range(3)

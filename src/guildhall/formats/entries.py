@@ -105,6 +105,8 @@ ENTRY_DTYPE = np.dtype(
         ("backlog", "<u2"),
         # Of the update's projection; see learning.projection.Projection.raise_margin.
         ("margin_exponent", "u1"),
+        # 1 until the member's first completed visit, so that its missed visits do not join its backlog.
+        ("awaits_first_visit", "u1"),
     ]
 )
 # Each version appended columns to those of the previous one.

@@ -11,7 +11,7 @@ from guildhall.accounting.control.pay_rules import LENGTH_SCALE, get_verified_da
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepRecord
-from guildhall.accounting.steps.schedule import advance_backlogs, list_backlogs
+from guildhall.accounting.steps.schedule import list_backlogs, write_backlogs
 from guildhall.accounting.steps.skill_totals import SkillTotals, advance_skill_totals
 from guildhall.accounting.steps.validation_draw import HALF_DIFFERENCE_DTYPE
 from guildhall.errors import IntegrityError
@@ -172,7 +172,7 @@ class PendingStep:
         inspector.write_evidence(self.entries)
         step_quotas, indexes = self.plan.quotas - self.plan.catch_up_counts, self.entries["member_index"]
         backlogs = parent.get_backlogs(len(step_quotas))[indexes]
-        self.entries["backlog"] = advance_backlogs(backlogs, step_quotas[indexes], self.entries)
+        write_backlogs(self.entries, backlogs, step_quotas[indexes])
         self.result = PlannerState(
             advance_planner_state(parent.checkpoint, self.entries),
             control,

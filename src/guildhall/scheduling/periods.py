@@ -15,8 +15,8 @@ from guildhall.scheduling.durations import HIDDEN_SHARE, MIN_DISTANT_SECONDS, Fl
 
 # Waiting for all distant members together may lengthen the average step by this fraction.
 WAIT_BUDGET = 1 / 16
-# In every step, the members of period 1 supply at least this fraction of their quota beyond one sample.
-MIN_NEARBY_SHARE = 0.25
+# The periods add at most this fraction of the other members' quotas, beyond one sample each, to a step.
+MAX_ADDED_SHARE = 0.75
 # If the bounds on the periods cause a wait beyond the budget, this multiple of that wait is enough.
 FORCED_WAIT_FACTOR = 1.25
 # The base 2 logarithms of the lowest and the highest price.
@@ -80,6 +80,6 @@ def _extend_periods(
 
 
 def _fits_into_batch(quotas: Integers, periods: Integers) -> bool:
-    """Return whether the members of period 1 can make room in a step in which all others are due."""
+    """Return whether a step in which all members are due exceeds the batch by at most MAX_ADDED_SHARE."""
     spare_count = int((quotas[(periods == 1) & (quotas > 0)] - 1).sum())
-    return int((quotas * (periods - 1)).sum()) <= (1 - MIN_NEARBY_SHARE) * spare_count
+    return int((quotas * (periods - 1)).sum()) <= MAX_ADDED_SHARE * spare_count

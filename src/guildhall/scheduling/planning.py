@@ -31,7 +31,7 @@ RAW_SCORE_PERIOD_DIVISOR = 16
 class SizeLimits(NamedTuple):
     # The largest visit that the member's nodes accept.
     max_quotas: Integers
-    # A larger visit would raise the step's noise floor, and thereby add noise to the others' updates.
+    # The bound on a period's visit. A larger one would raise the noise floor in each of its due steps.
     max_extended_quotas: Integers
 
 
@@ -67,25 +67,19 @@ def plan_step(
     max_periods = max_periods.clip(max=(max_extended_quotas // base_quotas.clip(1)).clip(1))
     distances = estimate.estimate_distances(previous_periods)[indexes]
     inputs = base_quotas, previous_periods[indexes], distances, estimate.step_seconds or UNKNOWN_STEP_SECONDS
-    # Every period can change in step 0, and no distant member is due in step 1. Rounding can add one sample.
-    if (max_quotas <= base_quotas.sum()).any():
-        nearby_quotas = compute_step_quotas(base_quotas, choose_periods(0, *inputs, max_periods), 1)
-        max_periods = np.where((nearby_quotas >= max_quotas).any(), 1, max_periods)
     periods, quotas = np.ones_like(previous_periods), np.zeros_like(previous_periods)
     periods[indexes] = choose_periods(step, *inputs, max_periods)
     quotas[indexes] = compute_step_quotas(base_quotas, periods[indexes], step)
-    # The periods fit the quotas without rotation into the batch and into the nodes' limits.
+    # The periods fit the quotas without rotation into the nodes' limits.
     rotated = compute_step_quotas(allocation.rotate_quotas(step), periods[indexes], step)
-    is_rotated = bool(allocation.tied_groups and rotated.sum() == quotas.sum() and all(rotated <= max_quotas))
+    is_rotated = bool(allocation.tied_groups and all(rotated <= max_quotas))
     if is_rotated:
         quotas[indexes] = rotated
     reasons, is_slow = bytearray(len(quotas)), estimate.find_slow_members(now)
     for index in np.flatnonzero((table.intervals != 1) | (step % periods > 0) | is_slow).tolist():
         member, period = table.members[index], int(periods[index])
         reasons[index] = find_reason_without_visit(control, member, step, period, bool(is_slow[index]))
-    counts = np.minimum(
-        np.minimum(backlogs, compute_max_catch_up(quotas)), limits.max_extended_quotas - quotas
-    )
+    counts = np.minimum(np.minimum(backlogs, compute_max_catch_up(quotas)), limits.max_quotas - quotas)
     counts = counts.clip(0) * (np.frombuffer(reasons, np.uint8) == Reason.NONE)
     return StepSchedule(periods, quotas + counts, counts, bytes(reasons), is_rotated)
 

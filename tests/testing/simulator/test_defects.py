@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.steps import earlier_schedule
 from guildhall.dataplane import models
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective, CountedSum
@@ -236,8 +237,8 @@ def keep_the_quota_of_one_step_for_a_period(monkeypatch):
     monkeypatch.setattr(planning, "compute_step_quotas", lambda quotas, *_: quotas)
 
 
-def let_the_batch_vary(monkeypatch):
-    monkeypatch.setattr(planning, "compute_step_quotas", lambda quotas, periods, _: quotas * periods)
+def let_nearby_members_fill_the_batch(monkeypatch):
+    monkeypatch.setattr(planning, "compute_step_quotas", earlier_schedule.compute_step_quotas)
 
 
 def reset_backlogs_on_failover(monkeypatch):
@@ -299,14 +300,14 @@ CAMPAIGN_DEFECTS = [
     (swap_scores, "the score of"),
     (ignore_lost_workers, f"{NO_PROGRESS}|orchestrator-. failed"),
     (keep_cursors_of_aborted_steps, "sample cursor"),
-    (reset_periods_on_failover, "has period=1 after previous_period"),
+    (reset_periods_on_failover, "has period=. after previous_period"),
     (change_periods_before_they_end, "has period=. after previous_period"),
     (keep_the_quota_of_one_step_for_a_period, "has (sample_count|backlog)="),
-    (let_the_batch_vary, "has (sample_count|batch_size)="),
+    (let_nearby_members_fill_the_batch, "has (sample_count|backlog)="),
 ]
 DEFECTS = [
     (reset_standings_on_failover, "power_loss", "has discount="),
-    (reset_backlogs_on_failover, "power_loss", "has (backlog|sample_count)="),
+    (reset_backlogs_on_failover, "power_loss", "has (backlog|sample_count|awaits_first_visit)="),
     (reset_skill_totals_on_failover, "power_loss", "the status .*MaxTotalSkillGain"),
     (trust_nodes_to_exclude_tasks, "moving_members", "is APPLIED .*ExcludeTask"),
     (ignore_lost_workers, "lost_slice_owner", f"{NO_PROGRESS}|orchestrator-. failed"),

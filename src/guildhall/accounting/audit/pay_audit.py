@@ -20,14 +20,12 @@ from guildhall.accounting.pay.discounts import (
 from guildhall.accounting.pay.settlement import Settlement
 from guildhall.accounting.pay.valuation import RULE_VERSION, list_rule_versions
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
+from guildhall.accounting.steps import earlier_schedule, schedule
 from guildhall.accounting.steps.schedule import (
     WITHHOLDING_REASONS,
-    advance_backlogs,
     compute_max_catch_up,
     compute_max_periods,
-    compute_step_quotas,
     find_illegal_period_changes,
-    list_backlogs,
 )
 from guildhall.accounting.steps.standings import FIRST_RECORD_FORMAT, advance_standings
 from guildhall.errors import IntegrityError
@@ -171,8 +169,10 @@ class PayAuditor:
         base_quotas = np.fromiter(quotas.values(), np.int64)
         if record.has_rotated_quotas:
             base_quotas = self._allocation.rotate_quotas(record.step)
-        step_quotas = compute_step_quotas(base_quotas, get_periods(entries), record.step)
-        backlogs = list_backlogs(self._previous_entries, len(self._control.members))[entries["member_index"]]
+        rules = schedule if record.format_version > earlier_schedule.LAST_RECORD_FORMAT else earlier_schedule
+        step_quotas = rules.compute_step_quotas(base_quotas, get_periods(entries), record.step)
+        backlogs = rules.list_backlogs(self._previous_entries, len(self._control.members))
+        backlogs = backlogs[entries["member_index"]]
         max_counts = step_quotas + backlogs.clip(0, compute_max_catch_up(step_quotas))
         for row in np.flatnonzero(entries["sample_count"] > max_counts):
             member_id = list(quotas)[row]
@@ -180,9 +180,12 @@ class PayAuditor:
                 f"step={record.step}: entry of {member_id=} has sample_count={entries['sample_count'][row]} "
                 f"with quota={step_quotas[row]} and backlog={max(0, backlogs[row])}"
             )
-        expected = advance_backlogs(backlogs, step_quotas, entries) * (record.format_version >= 5)
-        for row in np.flatnonzero(entries["backlog"] != expected):
-            raise IntegrityError(
-                f"step={record.step}: entry of member_id={list(quotas)[row]!r} has "
-                f"backlog={entries['backlog'][row]}; expected {expected[row]}"
-            )
+        expected = entries.copy()
+        rules.write_backlogs(expected, backlogs, step_quotas)
+        expected["backlog"] *= record.format_version >= 5
+        for name in "backlog", "awaits_first_visit":
+            for row in np.flatnonzero(entries[name] != expected[name]):
+                raise IntegrityError(
+                    f"step={record.step}: entry of member_id={list(quotas)[row]!r} has "
+                    f"{name}={entries[name][row]}; expected {expected[name][row]}"
+                )

@@ -10,11 +10,12 @@ The first case that holds decides a member's entry:
 | It is distant, and step is no multiple of its period | not_due                 | came in its due step |
 | Its profile is too expensive for every due step      | profile_cost            | are forfeited        |
 | Its visits overrun, from slow computation or jitter  | slow_nodes              | join its backlog     |
-| It is visited, but no node answers in time           | MISSED_REASONS          | join its backlog     |
+| No node answers in time, or the service skips it     | MISSED_REASONS          | join its backlog     |
 | Otherwise it is visited                              |                         | are its step quota   |
 
-A visit also supplies a part of the member's backlog, in addition to the batch. So no member ever supplies
-more samples than it would have without a miss. See journal/catch-up.md.
+A visit depends only on its own member, so the number of samples in a step varies around the batch size.
+A visit also supplies a part of the member's backlog. No member ever has more samples applied or vetoed than
+it would have without a miss. See journal/catch-up.md, and earlier_schedule for stored records.
 
 The leader chooses the periods from measured durations, and the entries record them. Everything else follows
 from the control state, so the audit reproduces it. Arrays have one element per enrolled member.
@@ -29,7 +30,6 @@ from guildhall.accounting.control.state import ControlState, Member
 from guildhall.accounting.entries import Entries, Reason
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, Rule, SkillRule
-from guildhall.data.hashing import hash_counter
 from guildhall.formats.entries import get_periods
 
 Integers = NDArray[np.int64]
@@ -40,10 +40,16 @@ MIN_RULE_SAMPLE_COUNT = 64
 OWN_LABEL_COST_FACTOR = 2
 # The largest sample_count that an entry can record.
 MAX_STEP_QUOTA = 65535
-# StepRecord.is_aligned moves a visit only within a block of this many steps.
-MAX_ALIGNMENT_STEP_COUNT = 256
-MISSED_REASONS = (Reason.ABSENT, Reason.LATE, Reason.UNRESPONSIVE, Reason.SLOW_NODES, Reason.NO_CUSTODIAN)
-# These clear a backlog.
+MISSED_REASONS = (
+    Reason.ABSENT,
+    Reason.LATE,
+    Reason.UNRESPONSIVE,
+    Reason.SLOW_NODES,
+    Reason.NO_CUSTODIAN,
+    Reason.SMALL_GROUP,
+    Reason.UNDEFINED_LOSS,
+)
+# These clear a backlog, and the member then counts as not started.
 WITHHOLDING_REASONS = (Reason.UNREVIEWED, Reason.UNCONFIRMED, Reason.MODEL_CHANGE)
 # Stands for the backlog of a member that has not begun to train, which has missed nothing.
 NOT_STARTED = -1
@@ -61,12 +67,12 @@ def find_reason_without_visit(
     period: int = 1,
     has_slow_nodes: bool = False,
     *,
-    is_aligned: bool = False,
+    offset: int = 0,
 ) -> Reason:
     """Return why step, which pinned control, does not visit member, or Reason.NONE if it does.
 
     has_slow_nodes means that its last visit overran, and that the leader does not try another yet.
-    is_aligned is that of a stored record of format version 4.
+    offset is 0 except in stored records, so all members are due in the multiples of the longest cycle.
     """
     rules = member.profile.rules
     if withholding_reason := member.withholding_reason:
@@ -77,10 +83,6 @@ def find_reason_without_visit(
         return Reason.NO_DATA
     if step % period:
         return Reason.NOT_DUE
-    # The offset spreads the expensive members over the due steps.
-    offset = member.index
-    if is_aligned:
-        offset += -offset % max(1, MAX_ALIGNMENT_STEP_COUNT // period)
     if rules and (step // period + offset) % compute_profile_interval(control, rules):
         return Reason.PROFILE_COST
     return Reason.SLOW_NODES if has_slow_nodes else Reason.NONE
@@ -117,20 +119,9 @@ def compute_max_periods(policy: TrainingPolicy, quotas: Integers) -> Integers:
 def compute_step_quotas(quotas: Integers, periods: Integers, step: int) -> Integers:
     """Return how many samples each member supplies in step. quotas are those of allocate_batch.
 
-    A due member with a period supplies its quota for the whole period. The members of period 1 supply the
-    rest of the batch: one sample each, and the remainder in proportion to their further quota. That is linear
-    in the remainder, so over the longest period they too supply their quota on average.
+    A due member supplies its quota for the whole period.
     """
-    step_quotas = np.minimum(quotas * periods * (step % periods == 0), MAX_STEP_QUOTA)
-    is_nearby = (periods == 1) & (quotas > 0)
-    shares = quotas[is_nearby] - 1
-    if share_total := int(shares.sum()):
-        remainder = max(0, share_total + int(quotas.sum() - step_quotas.sum()))
-        # Systematic rounding: the parts sum to remainder, and the offset favors no member over many steps.
-        offset = hash_counter(0, step) % share_total
-        boundaries = (np.cumsum(shares) * remainder + offset) // share_total
-        step_quotas[is_nearby] = np.minimum(1 + np.diff(boundaries, prepend=0), MAX_STEP_QUOTA)
-    return np.asarray(step_quotas, np.int64)
+    return np.asarray(np.minimum(quotas * periods * (step % periods == 0), MAX_STEP_QUOTA), np.int64)
 
 
 def compute_max_catch_up(step_quotas: Integers) -> Integers:
@@ -140,18 +131,28 @@ def compute_max_catch_up(step_quotas: Integers) -> Integers:
 def list_backlogs(entries: Entries, member_count: int) -> Integers:
     """Return the backlogs after the step of entries, by member index."""
     backlogs = np.full(member_count, NOT_STARTED, np.int64)
-    is_waiting = np.isin(entries["reason"], (*MISSED_REASONS, *WITHHOLDING_REASONS, Reason.NO_DATA))
-    has_started = ~is_waiting | (entries["backlog"] > 0)
+    has_started = entries["awaits_first_visit"] == 0
     backlogs[entries["member_index"][has_started]] = entries["backlog"][has_started]
     return backlogs
 
 
-def advance_backlogs(backlogs: Integers, step_quotas: Integers, entries: Entries) -> Integers:
+def write_backlogs(entries: Entries, backlogs: Integers, step_quotas: Integers) -> None:
+    """Set the columns backlog and awaits_first_visit. backlogs are those before the step, by row."""
+    is_missed = np.isin(entries["reason"], MISSED_REASONS)
+    backlogs = np.where(entries["sample_count"] > 0, backlogs.clip(0), backlogs)
+    entries["backlog"] = advance_backlogs(backlogs, step_quotas, entries, is_missed)
+    entries["awaits_first_visit"] = (backlogs == NOT_STARTED) | np.isin(
+        entries["reason"], WITHHOLDING_REASONS
+    )
+
+
+def advance_backlogs(
+    backlogs: Integers, step_quotas: Integers, entries: Entries, is_missed: NDArray[np.bool_]
+) -> Integers:
     """Return the column backlog of entries. A vetoed visit has supplied its samples too."""
     limits = (step_quotas * (MAX_BACKLOG_STEP_COUNT // get_periods(entries)).clip(1)).clip(max=MAX_STEP_QUOTA)
-    is_missed = np.isin(entries["reason"], MISSED_REASONS) & (entries["sample_count"] == 0)
     added_counts = (limits - backlogs).clip(0, step_quotas) * (is_missed & (backlogs != NOT_STARTED))
-    supplied_counts = (entries["sample_count"] - step_quotas).clip(0)
+    supplied_counts = (entries["sample_count"] - step_quotas).clip(0) * ~is_missed
     is_kept = ~np.isin(entries["reason"], WITHHOLDING_REASONS)
     return np.asarray((backlogs.clip(0) + added_counts - supplied_counts) * is_kept, np.int64)
 

@@ -12,6 +12,7 @@ from guildhall.accounting.entries import FINGERPRINT_SIZE, SKIP_REASONS, Entries
 from guildhall.accounting.manifest import MAX_PERIOD, TrainingPolicy
 from guildhall.accounting.profiles import VETO_REASONS, DenyAll, get_omitted_task_names
 from guildhall.accounting.records import GENESIS_STEP, StepRecord, SupplementaryNoise
+from guildhall.accounting.steps.earlier_schedule import MAX_ALIGNMENT_STEP_COUNT, get_interval_offset
 from guildhall.accounting.steps.fingerprints import Fingerprinter, compute_tolerance
 from guildhall.accounting.steps.noise_floor import (
     compute_deviation,
@@ -19,11 +20,7 @@ from guildhall.accounting.steps.noise_floor import (
     is_noise_fingerprint,
 )
 from guildhall.accounting.steps.pinned_members import PinnedMembers
-from guildhall.accounting.steps.schedule import (
-    MAX_ALIGNMENT_STEP_COUNT,
-    compute_profile_interval,
-    find_reason_without_visit,
-)
+from guildhall.accounting.steps.schedule import compute_profile_interval, find_reason_without_visit
 from guildhall.accounting.steps.validation_draw import (
     HALF_DIFFERENCE_DTYPE,
     get_draw_size,
@@ -187,14 +184,14 @@ def _verify_schedule(
         raise IntegrityError(f"{step=} has period_exponent={exponent}; the longest period is {MAX_PERIOD}")
     periods = get_periods(entries)
     is_unscheduled = np.isin(entries["reason"], (Reason.NOT_DUE, Reason.PROFILE_COST)) | (step % periods > 0)
-    is_aligned = record.is_aligned and record.format_version == 4
     pinned_rows, is_visited = pinned.rows[entries["member_index"]], entries["sample_count"] > 0
     may_lack_skip = pinned_rows["has_rules"] & is_visited & (record.format_version >= 4)
     is_not_due = (step % periods > 0) & (entries["reason"] == Reason.NOT_DUE) & ~is_visited
     is_valid = pinned_rows["is_always_due"] & (~is_unscheduled | is_not_due)
     for row in np.flatnonzero((is_unscheduled | may_lack_skip) & ~is_valid).tolist():
         period = int(periods[row])
-        reason = find_reason_without_visit(control, members[row], step, period, is_aligned=is_aligned)
+        offset = get_interval_offset(record, members[row].index, period)
+        reason = find_reason_without_visit(control, members[row], step, period, offset=offset)
         if (reason or is_unscheduled[row]) and (
             entries["reason"][row] != reason or entries["sample_count"][row]
         ):

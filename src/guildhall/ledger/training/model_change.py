@@ -187,6 +187,7 @@ def _create_skipped_entries(control: ControlState, allocation: Allocation, paren
     entries = create_entries(len(members))
     entries["member_index"] = allocation.member_indexes
     entries["reason"] = [member.withholding_reason or Reason.MODEL_CHANGE for member in members]
+    entries["awaits_first_visit"] = 1
     entries["profile_version"] = [member.profile.version for member in members]
     terms = control.pay_rules, allocation, parent.standings
     entries["discount"] = compute_discounts(*terms)

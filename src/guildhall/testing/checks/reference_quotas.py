@@ -59,7 +59,7 @@ def rotate_quotas(quotas: Integers, groups: list[Integers], step: int) -> Intege
 
 
 def compute_step_quota_bounds(quotas: Integers, periods: Integers, step: int) -> tuple[Integers, Integers]:
-    """Return each member's exact share of step's batch, rounded down and up.
+    """Return each member's exact share of step's batch before format version 6, rounded down and up.
 
     A member with a period supplies the period's samples at its start. Each other member with data supplies
     one sample, and they divide the rest of the batch in proportion to quota - 1.

@@ -32,6 +32,7 @@ _WITHHOLDING_REASONS = {Reason.UNREVIEWED, Reason.UNCONFIRMED, Reason.MODEL_CHAN
 _SCHEDULED_REASONS = {Reason.DENY_ALL, Reason.NO_DATA, Reason.NOT_DUE, Reason.PROFILE_COST}
 _REASONS_WITHOUT_VISIT = {*_WITHHOLDING_REASONS, *_SCHEDULED_REASONS, Reason.SLOW_NODES}
 _MISSED_REASONS = {Reason.ABSENT, Reason.LATE, Reason.UNRESPONSIVE, Reason.SLOW_NODES, Reason.NO_CUSTODIAN}
+_MISSED_REASONS_FROM_VERSION_6 = {*_MISSED_REASONS, Reason.SMALL_GROUP, Reason.UNDEFINED_LOSS}
 
 
 class ScheduleRule(enum.Enum):
@@ -72,6 +73,8 @@ class _Member:
     backlog: int = 0
     # Whether a missed visit would add to backlog.
     has_started: bool = False
+    # Whether the previous step has an entry of this member.
+    has_entry: bool = False
     nodes: dict[str, _Node] = field(default_factory=dict)
 
 
@@ -87,6 +90,7 @@ class ReferenceSchedule:
         self._rotated_quotas = self.quotas
         self._members: dict[str, _Member] = {}
         self._is_aligned = False
+        self._format_version = 0
         # With their owners, by node index.
         self._nodes: list[tuple[_Member, _Node]] = []
         self._probe_sizes: dict[str, int] = {}
@@ -101,6 +105,7 @@ class ReferenceSchedule:
     def skip_step(self, record: StepRecord) -> None:
         """Apply the record's events, and ignore its entries."""
         self._is_aligned = record.is_aligned and record.format_version == 4
+        self._format_version = record.format_version
         if any(isinstance(event.change, events.ModelChanged) for event in record.events):
             self._model_step = record.step
         for event in record.events:
@@ -109,6 +114,10 @@ class ReferenceSchedule:
             self.quotas, self._rotation_groups = self._compute_quotas()
 
     def check_step(self, record: StepRecord, entries: Entries) -> list[Violation]:
+        if self._format_version < 6 <= record.format_version:
+            # The previous entries lack the column awaits_first_visit.
+            for member in self._members.values():
+                member.has_started = member.has_entry
         self.skip_step(record)
         groups = self._rotation_groups if record.has_rotated_quotas else []
         self._rotated_quotas = rotate_quotas(self.quotas, groups, record.step)
@@ -118,16 +127,25 @@ class ReferenceSchedule:
         min_counts, max_counts = self.compute_quota_bounds(record.step)
         columns = ["member_index", "reason", "node_index", "sample_start", "sample_count", "lag", "backlog"]
         for member in members:
+            member.has_entry = member.is_enrolled
             if not member.is_enrolled:
                 member.backlog, member.has_started = 0, False
-        for index, reason, node_index, start, count, lag, backlog in entries[columns].tolist():
+        rows = entries[[*columns, "awaits_first_visit"]].tolist()
+        for index, reason, node_index, start, count, lag, backlog, awaits_first_visit in rows:
             member = members[index]
             found = list(self._check_reason(record.step, index, member, Reason(reason), count))
             if lag:
                 found.append((ScheduleRule.FRESHNESS, f"has {lag=}"))
             catch_up_count = member.backlog - backlog
-            bounds = (min_counts[index], max_counts[index]) if record.format_version >= 5 else (0, 0)
-            found += _check_backlog(member, Reason(reason), count, backlog, *bounds)
+            if record.format_version >= 6:
+                quota = int(min_counts[index])
+                if reason in _MISSED_REASONS_FROM_VERSION_6:
+                    # The visit failed, so its part of the backlog remains there.
+                    catch_up_count = int(np.clip(count - quota, 0, min(member.backlog, math.ceil(quota / 4))))
+                found += _check_backlog(member, Reason(reason), count, backlog, awaits_first_visit, quota)
+            else:
+                bounds = (min_counts[index], max_counts[index]) if record.format_version == 5 else (0, 0)
+                found += _check_earlier_backlog(member, Reason(reason), count, backlog, *bounds)
             if count:
                 found += self._check_cursor(member, node_index, start, count)
                 count -= catch_up_count
@@ -148,7 +166,8 @@ class ReferenceSchedule:
         is_underfilled = max_counts.sum() < record.batch_size
         # The members that could fill the batch can all leave in the middle of another member's period.
         can_fill = (self._rotated_quotas[periods == 1] > 1).any() or not (record.step % periods).any()
-        if record.batch_size != self.quotas.sum() or is_overfilled or (can_fill and is_underfilled):
+        has_wrong_sum = record.format_version < 6 and (is_overfilled or (can_fill and is_underfilled))
+        if record.batch_size != self.quotas.sum() or has_wrong_sum:
             message = (
                 f"step={record.step} has batch_size={record.batch_size}; the quotas sum to "
                 f"{self.quotas.sum()}, and the step quotas to {min_counts.sum()} to {max_counts.sum()}"
@@ -157,8 +176,12 @@ class ReferenceSchedule:
         return violations
 
     def compute_quota_bounds(self, step: int) -> tuple[Integers, Integers]:
-        """See compute_step_quota_bounds. step must be the one that check_step received last."""
-        return compute_step_quota_bounds(self._rotated_quotas, self._list_periods(), step)
+        """Return the bounds on the step quotas. step must be the one that check_step received last."""
+        periods = self._list_periods()
+        if self._format_version < 6:
+            return compute_step_quota_bounds(self._rotated_quotas, periods, step)
+        counts = np.where(step % periods, 0, self._rotated_quotas * periods)
+        return counts, counts.copy()
 
     def _list_periods(self) -> Integers:
         return np.array([member.period for member in self._members.values()], np.int64)
@@ -224,7 +247,7 @@ class ReferenceSchedule:
 
     def _is_profile_due(self, step: int, index: int, member: _Member) -> bool:
         cycle_length = member.period * self._compute_profile_interval(member.rules)
-        due_offset = -index * member.period % cycle_length
+        due_offset = -index * member.period % cycle_length if self._format_version < 6 else 0
         return step % cycle_length == (due_offset // 256 * 256 if self._is_aligned else due_offset)
 
     def _compute_profile_interval(self, rules: Rules) -> int:
@@ -345,6 +368,25 @@ def replay_schedule(records: Iterable[StepRecord], preloaded_step_count: int = 0
 
 
 def _check_backlog(
+    member: _Member, reason: Reason, sample_count: int, backlog: int, awaits_first_visit: int, quota: int
+) -> Iterator[Violation]:
+    """quota is the member's step quota. backlog and awaits_first_visit become the member's."""
+    low = high = previous = member.backlog
+    has_started = member.has_started or sample_count > 0
+    if reason in _WITHHOLDING_REASONS:
+        low, high, has_started = 0, 0, False
+    elif reason in _MISSED_REASONS_FROM_VERSION_6 and has_started:
+        low = high = max(previous, min(previous + quota, quota * max(1, 64 // member.period), 65535))
+    elif sample_count:
+        low = max(0, previous - math.ceil(quota / 4))
+    member.backlog, member.has_started = backlog, not awaits_first_visit
+    if not low <= backlog <= high:
+        yield ScheduleRule.QUOTA, f"has {backlog=} after {previous}; expected {low} to {high}"
+    if member.has_started != has_started:
+        yield ScheduleRule.QUOTA, f"has {awaits_first_visit=}; expected {int(not has_started)}"
+
+
+def _check_earlier_backlog(
     member: _Member, reason: Reason, sample_count: int, backlog: int, min_quota: int, max_quota: int
 ) -> Iterator[Violation]:
     """The member's step quota lies between min_quota and max_quota. backlog becomes the member's."""
