@@ -29,6 +29,10 @@ class NotRestoredError(GuildhallError):
     """A replica lacks the file of a model from before a restore or an upgrade. Another may have it."""
 
 
+class KnownLossError(GuildhallError):
+    """Like NotRestoredError, from a replica that has found earlier that all others lack the file too."""
+
+
 class ConflictError(GuildhallError):
     """The request contradicts committed state and had no effect."""
 

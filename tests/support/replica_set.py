@@ -156,15 +156,18 @@ class ReplicaSet:
 
         return await wait_until_async(read_common_files)
 
-    async def _run_replica(self, name):
-        tls = self.certificates.create_service_tls(name, "ledger")
+    def create_server(self, name, peers, data_directory):
         config = LedgerConfig(
             name=name,
-            tls=tls,
+            tls=self.certificates.create_service_tls(name, "ledger"),
             topology=self.topology,
-            data_directory=self.directory / name,
+            data_directory=data_directory,
             **self._config_fields,
         )
+        return ReplicaServer(config, self.metadata, peers, lambda: None)
+
+    async def _run_replica(self, name):
+        tls = self.certificates.create_service_tls(name, "ledger")
         async with ReplicaClient(self.topology.exclude_replica(name), tls) as peers:
-            server = ReplicaServer(config, self.metadata, peers, lambda: None)
+            server = self.create_server(name, peers, self.directory / name)
             await server.run(self.topology.replicas[REPLICA_NAMES.index(name)].port)

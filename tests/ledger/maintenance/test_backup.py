@@ -1,3 +1,4 @@
+import shutil
 from types import SimpleNamespace
 
 import numpy as np
@@ -117,6 +118,33 @@ def test_damaged_old_weights_are_reported_without_blocking_the_restore(tmp_path,
     corrupt_file(next(backup_directory.rglob("weights-3.*")))
     head, lost_versions, *_ = restore_replica(backup_directory, tmp_path / "restored")
     assert (head.model_version, lost_versions) == (10, [3])
+
+
+def test_new_replica_becomes_complete_beside_a_lost_model_and_a_dead_replica(tmp_path):
+    chain, backup = Chain(), tmp_path / "backup"
+
+    async def run_original(replicas):
+        await replicas.commit_steps(10)
+        await create_backup(replicas.metadata, replicas.client, backup)
+
+    async def run_restored(replicas):
+        async def are_complete(*names):
+            statuses = await replicas.client.get_statuses()
+            return all(statuses[name] and not statuses[name].pending_repair_count for name in names)
+
+        await wait_until_async(lambda: are_complete(*REPLICA_NAMES))
+        await replicas.stop_replicas("ledger-1", "ledger-2")
+        shutil.rmtree(replicas.directory / "ledger-1/store")
+        await replicas.start_replicas("ledger-1")
+        await wait_until_async(lambda: are_complete("ledger-1"))
+        with pytest.raises(ExpiredError):
+            await replicas.client.get_weights(replicas.head, 3)
+
+    run_with_replicas(tmp_path / "original", run_original, chain)
+    corrupt_file(next(backup.rglob("weights-3.*")))
+    for name in REPLICA_NAMES:
+        restore_replica(backup, tmp_path / "restored" / name)
+    run_with_replicas(tmp_path / "restored", run_restored, chain)
 
 
 def test_restore_refuses_existing_data_and_other_directories(tmp_path, backup_directory):

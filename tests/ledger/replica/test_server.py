@@ -10,6 +10,7 @@ import pytest
 from guildhall.accounting.control.events import RetentionChanged, SkillRegistered
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.errors import ConflictError, ExpiredError, UnavailableError
+from guildhall.ledger.keyspace import keys
 from guildhall.ledger.months.treasury import Treasury
 from guildhall.ledger.replica import server
 from guildhall.ledger.replica.capacity import CapacityMonitor
@@ -237,4 +238,34 @@ def test_status_reports_a_disk_write_until_it_completes(tmp_path, monkeypatch, f
         await wait_until_async(lambda: is_stall_reported(False))
 
     monkeypatch.setattr(server, "STALLED_WRITE_SECONDS", 0.2)
+    run_with_replicas(tmp_path, run_scenario)
+
+
+def test_replica_counts_for_commits_again_after_another_process_has_registered_its_name(tmp_path):
+    async def run_scenario(replicas):
+        await replicas.commit_steps(1)
+        await replicas.wait_until_identical()
+        await replicas.metadata.register_replica("ledger-2")
+        await replicas.stop_replicas("ledger-0")
+        await replicas.commit_steps(1)
+
+    run_with_replicas(tmp_path, run_scenario)
+
+
+def test_superseded_replica_reports_it_and_leaves_the_name_to_the_process_at_its_address(tmp_path):
+    async def run_scenario(replicas):
+        await replicas.commit_steps(1)
+        await replicas.wait_until_identical()
+        old_server = replicas.create_server("ledger-2", replicas.client, tmp_path / "returned")
+        await old_server._register_incarnation()
+        await replicas.stop_replicas("ledger-0")
+        await replicas.commit_steps(1)
+        expected = replicas.store.values[keys.INCARNATIONS + "ledger-2"]
+
+        for _ in range(2):
+            await old_server._poll_head()
+
+        assert "another process has registered as ledger-2" in old_server._get_status().pause_reason
+        assert replicas.store.values[keys.INCARNATIONS + "ledger-2"] == expected
+
     run_with_replicas(tmp_path, run_scenario)

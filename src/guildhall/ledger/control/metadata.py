@@ -190,6 +190,12 @@ class MetadataStore:
         result = await self._store.run_transaction([], [Get(keys.EPOCH), Get(keys.HEAD)])
         return keys.decode_number(result, keys.EPOCH), keys.get_head(result)
 
+    async def read_incarnation(self, name: str) -> tuple[int, Head]:
+        """Return the current incarnation of the replica called name, or 0, and the head."""
+        key = keys.INCARNATIONS + name
+        result = await self._store.run_transaction([], [Get(key), Get(keys.HEAD)])
+        return keys.decode_number(result, key) if key in result.values else 0, keys.get_head(result)
+
     async def register_replica(self, name: str) -> tuple[int, int, Head]:
         """Invalidate the replica's earlier acknowledgements. Return its new incarnation, the epoch and head.
 

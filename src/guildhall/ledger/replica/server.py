@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import secrets
 import shutil
 import time
 from collections.abc import Awaitable, Callable, Iterator
@@ -14,7 +15,7 @@ from prometheus_client import Gauge, Histogram
 from guildhall.accounting.records import Head
 from guildhall.config import LedgerConfig
 from guildhall.config.cluster import ClusterConfiguration
-from guildhall.errors import GuildhallError, NotFoundError, NotRestoredError, UnavailableError
+from guildhall.errors import GuildhallError, KnownLossError, NotFoundError, NotRestoredError, UnavailableError
 from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.replica.capacity import CapacityMonitor
 from guildhall.ledger.replica.core import BehindHeadError, ReplicaCore
@@ -96,6 +97,9 @@ class ReplicaServer:
         self._is_view_current = False
         self._catch_up_failure: str | None = None
         self._rollback_reason: str | None = None
+        self._process_nonce = secrets.token_hex(8)
+        # Whether another process has registered this replica's name since this one did.
+        self._is_superseded = False
 
     async def run(self, port: int) -> None:
         """Recover from disk, then serve on port until cancelled."""
@@ -182,11 +186,11 @@ class ReplicaServer:
             return answer_query(self._history, request)
         except NotRestoredError as error:
             # A replica goes on to ask the others, in case the operator has put the file back on one of them.
-            if (
-                isinstance(request, messages.GetBlob)
-                and peer.role != messages.REPLICA_ROLE
-                and self._store.is_blob_lost(request.model_version, request.kind)
+            if isinstance(request, messages.GetBlob) and self._store.is_blob_lost(
+                request.model_version, request.kind
             ):
+                if peer.role == messages.REPLICA_ROLE:
+                    raise KnownLossError(str(error)) from None
                 raise create_lost_blob_error(error) from None
             raise
 
@@ -236,6 +240,7 @@ class ReplicaServer:
             storage_bytes=self._capacity.storage_bytes,
             seconds_until_full=self._capacity.estimate_seconds_until_full(),
             pause_reason=self._describe_removal()
+            or self._describe_supersession()
             or self._describe_stalled_write()
             or self._capacity.get_pause_reason(time.monotonic())
             or self._get_etcd_pause_reason()
@@ -246,12 +251,21 @@ class ReplicaServer:
             lost_assets=lost_assets,
             configuration_version=self._get_stored_version(),
             complete_configuration_version=0 if repair_count else self._view_configuration_version,
+            process_nonce=self._process_nonce,
         )
 
     def _describe_removal(self) -> str | None:
         if self._configuration.has_replica(self.endpoint):
             return None
         return f"{self._config.name} is not in version={self._configuration.version} of the configuration"
+
+    def _describe_supersession(self) -> str | None:
+        if not self._is_superseded:
+            return None
+        return (
+            f"another process has registered as {self._config.name}, and {self.endpoint.host}:"
+            f"{self.endpoint.port} does not lead to this one: stop the other process, and restart this one"
+        )
 
     def _describe_stalled_write(self) -> str | None:
         if self._store.measure_pending_write_seconds() < STALLED_WRITE_SECONDS:
@@ -293,8 +307,26 @@ class ReplicaServer:
 
     async def _poll_head(self) -> None:
         self._has_unknown_request_head = False
-        _, head = await self._metadata.read_head()
+        own_incarnation = self._core.incarnation
+        incarnation, head = await self._metadata.read_incarnation(self._config.name)
         self._adopt_etcd_head(head)
+        if own_incarnation not in (None, incarnation) and own_incarnation == self._core.incarnation:
+            logger.warning("another process has registered incarnation=%d of this replica", incarnation)
+            # No commit would accept an acknowledgement.
+            self._core.incarnation, self._is_superseded = None, True
+        # Two processes that both registered again would invalidate each other without end.
+        if self._is_superseded and await self._owns_address() and self._is_superseded:
+            self._is_superseded = False
+            await self._register_incarnation()
+
+    async def _owns_address(self) -> bool:
+        """Return whether the ledger lists this replica at an address that leads to this process."""
+        if self._describe_removal():
+            return False
+        topology = replace(self._config.topology, replicas=(self.endpoint,))
+        async with ReplicaClient(topology, self._config.tls) as client:
+            status = (await client.get_statuses())[self._config.name]
+        return status is not None and status.process_nonce == self._process_nonce
 
     async def _follow_head(self) -> None:
         if not self._writer.is_receiving_steps:

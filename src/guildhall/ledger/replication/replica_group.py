@@ -16,6 +16,7 @@ from guildhall.config.cluster import ClusterConfiguration, ConfigurationTracker,
 from guildhall.errors import (
     ExpiredError,
     GuildhallError,
+    KnownLossError,
     NotFoundError,
     NotRestoredError,
     UnavailableError,
@@ -187,6 +188,8 @@ class ReplicaGroup:
                 return msgspec.msgpack.decode(response, type=response_type)
         if errors and all(isinstance(error, NotFoundError) for error in errors.values()):
             raise errors.popitem()[1]
+        if known_losses := [error for error in errors.values() if isinstance(error, KnownLossError)]:
+            raise create_lost_blob_error(known_losses[0])
         # A majority is not enough: it may still be copying the file from the replica that did not answer.
         if errors and all(isinstance(error, NotRestoredError) for error in errors.values()):
             raise create_lost_blob_error(errors.popitem()[1])
@@ -198,7 +201,8 @@ class ReplicaGroup:
         """Try the replicas that are not in errors, and add their failures. Returns None if all fail."""
         encoded = msgspec.msgpack.encode(request)
         # No head covers an asset, so another replica may hold one that this replica lacks.
-        retryable = (UnavailableError, NotFoundError if isinstance(request, GetAsset) else NotRestoredError)
+        absences = (NotFoundError,) if isinstance(request, GetAsset) else (NotRestoredError, KnownLossError)
+        retryable = (UnavailableError, *absences)
         read: HedgedRequest[str, Fragment] = HedgedRequest(UnsupportedFormatError, *retryable)
         answer = None
         try:

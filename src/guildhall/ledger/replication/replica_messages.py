@@ -206,3 +206,5 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     configuration_version: int = 0
     # The replica holds everything that was committed before this version of it; 0 while repairs are pending.
     complete_configuration_version: int = 0
+    # Random, so that a replica can tell whether its address leads to itself.
+    process_nonce: str = ""
