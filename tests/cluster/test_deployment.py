@@ -61,8 +61,9 @@ def test_documented_commands_deploy_the_example_cooperative(tmp_path):
             runner.replacements = {"core-a": "core-f"}
             runner.run_section("Start the new processes")
             runner.run_section("Apply the change")
+            replica, worker = Host(tmp_path / "core-f").list_names()
             wait_for_hosts(
-                client, "ledger-0 ledger-1 ledger-2 ledger-5 ledger-4 worker-4 worker-0 worker-1 worker-2"
+                client, f"ledger-0 ledger-1 ledger-2 {replica} ledger-4 {worker} worker-0 worker-1 worker-2"
             )
             client.admit_member("later-member")
             assert (

@@ -156,7 +156,7 @@ def test_moved_replica_gets_a_new_name_and_no_genesis(tmp_path):
         regenerate_hosts(roles=("orchestrator", "ledger"))
     hosts = {name: Host(directory) for name, directory in regenerate_hosts(address="new.example.org").items()}
     assert (hosts["core-a"].list_names("ledger"), hosts["core-b"].list_names("ledger")) == (
-        ["ledger-5"],
+        ["ledger-316589b9"],
         ["ledger-1"],
     )
     assert not hosts["core-a"].genesis_file.exists()
@@ -202,6 +202,15 @@ def test_new_authorities_leave_no_earlier_key_or_certificate(tmp_path):
     authority = Authority.load(second / "admin/service-ca.crt", second / "admin/service-ca.key")
     for path in (second / "admin/operator.crt", second / "hosts/core-a/credentials/ledger-0.crt"):
         read_certificates(path)[0].verify_directly_issued_by(authority.certificate)
+
+
+def test_new_authorities_are_refused_together_with_other_replicas(tmp_path):
+    generate_deployment(first := tmp_path / "first", SPEC, INVENTORY)
+    hosts = (replace(INVENTORY.hosts[0], address="new.example.org"), *INVENTORY.hosts[1:])
+    with pytest.raises(InvalidInputError, match="first change those"):
+        regenerate_deployment(
+            tmp_path / "second", SPEC, replace(INVENTORY, hosts=hosts), first, new_authorities=True
+        )
 
 
 def test_certificate_renewal_fails_for_a_host_directory_that_was_moved_away(tmp_path):

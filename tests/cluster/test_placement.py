@@ -1,8 +1,10 @@
+import random
+
 import pytest
 from msgspec.structs import replace
 
 from guildhall.cluster.inventory import HostSpec, Inventory
-from guildhall.cluster.placement import place_processes
+from guildhall.cluster.placement import PreviousService, place_processes
 from guildhall.cluster.spec import create_synthetic_spec
 from guildhall.errors import InvalidInputError
 
@@ -42,3 +44,28 @@ def test_agents_of_a_member_share_a_region():
     assert {agent.host.region for agent in place_in_region("north").agents} == {"north"}
     with pytest.raises(InvalidInputError, match="region='south'"):
         place_in_region("south")
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_name_denotes_one_endpoint_in_all_generations_and_their_branches(seed):
+    generator, spec = random.Random(seed), create_synthetic_spec(0, 0)
+    hosts = [
+        HostSpec(name=name, address=name, roles=("ledger", "orchestrator", "api", "worker"))
+        for name in "abcdefg"
+    ]
+    generations, endpoints = [[]], {}
+    for _ in range(30):
+        previous = generator.choice(generations[1:] or generations)
+        placement = place_processes(
+            spec, Inventory(hosts=tuple(generator.sample(hosts, 3))), previous=previous
+        )
+        services = [
+            PreviousService(each.name, each.role, each.host.address, each.metrics_port)
+            for each in placement.services
+        ]
+        generations.append(services)
+
+        addresses = {service.address for service in services}
+        assert {service for service in previous if service.address in addresses} <= set(services)
+        for service in services:
+            assert endpoints.setdefault(service.name, service) == service

@@ -17,3 +17,13 @@ def test_message_to_a_worker_outside_the_topology_fails_the_link():
         assert peers.unreachable_names == {"added"}
 
     asyncio.run(send_message())
+
+
+def test_removal_of_an_unreachable_worker_is_reported():
+    changes = []
+    peers = PeerNetwork(
+        "worker-0", Topology(replicas=(), workers=()), None, lambda *each: changes.append(each)
+    )
+    peers.unreachable_names.add("removed")
+    peers.update_workers([])
+    assert (changes, peers.unreachable_names) == ([("removed", None)], set())

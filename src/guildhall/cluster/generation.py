@@ -78,6 +78,13 @@ def regenerate_deployment(
     placement = place_processes(spec, inventory, previous=_load_previous_services(previous.directory))
     topology = previous.load_operator_config().topology
     _check_replica_change(topology.replicas, placement.topology.replicas)
+    if new_authorities and {each.name for each in topology.replicas} != {
+        each.name for each in placement.topology.replicas
+    }:
+        raise InvalidInputError(
+            "--new-authorities needs a restart of all hosts, which a ledger survives only with its current "
+            "replicas; first change those without that option and run `guildhall deploy apply`"
+        )
     worker_addresses = {(worker.host, worker.port) for worker in placement.topology.workers}
     if worker_addresses.isdisjoint((each.host, each.port) for each in topology.workers):
         raise InvalidInputError(

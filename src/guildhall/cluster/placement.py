@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
+from guildhall.accounting.records import compute_sha256
 from guildhall.cluster.inventory import HostSpec, Inventory
 from guildhall.cluster.layout import Role
 from guildhall.cluster.spec import CooperativeSpec, DataSource
@@ -68,7 +69,9 @@ def place_processes(
     previous: Sequence[PreviousService] = (),
 ) -> Placement:
     """Place the processes of spec. ports, if given, replaces the consecutive ports of every host."""
-    services = _keep_previous_names(_place_services(inventory, ports), previous)
+    services = _place_services(inventory, ports)
+    if previous:
+        services = _keep_previous_names(services, previous)
     topology = Topology(
         replicas=tuple(
             ReplicaEndpoint(
@@ -115,7 +118,8 @@ def _keep_previous_names(
 ) -> list[ServicePlacement]:
     """Hosts are updated one at a time, so a name that moved to another host would denote two processes.
 
-    A replica keeps its name only with its ports.
+    A replica keeps its name only with its ports. A new name derives from the address and port, because a
+    counter would give one name to different hosts in two outputs of the same previous files.
     """
     unmatched = list(previous)
     used_names = {each.name for each in unmatched}
@@ -131,7 +135,8 @@ def _keep_previous_names(
                 unmatched.remove(other)
                 break
     for service in services:
-        candidates = (f"{service.role}-{index}" for index in itertools.count())
+        endpoints = (f"{service.host.address}:{service.metrics_port}/{salt}" for salt in itertools.count())
+        candidates = (f"{service.role}-{compute_sha256(each.encode())[:8]}" for each in endpoints)
         unused_name = next(name for name in candidates if name not in used_names)
         used_names.add(names.setdefault(service.name, unused_name))
     return [replace(service, name=names[service.name]) for service in services]

@@ -60,7 +60,10 @@ class PeerNetwork:
 
     def update_workers(self, workers: Iterable[Endpoint]) -> None:
         self._endpoints = {endpoint.name: endpoint for endpoint in workers}
-        self.unreachable_names &= self._endpoints.keys()
+        # The leader would otherwise avoid a worker that is added again under that name.
+        for name in self.unreachable_names - self._endpoints.keys():
+            self.unreachable_names.remove(name)
+            self._on_link_change(name, None)
 
     def send_message(self, names: Iterable[str], message: PeerMessage) -> None:
         """names may include this worker's own, which receives message without a copy."""
