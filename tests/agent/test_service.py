@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import time
 from pathlib import Path
 from types import SimpleNamespace
@@ -19,6 +20,7 @@ from guildhall.wire.agent_messages import (
     ForwardReply,
     ForwardRequest,
     Hello,
+    Ping,
     Route,
     VisitIdentity,
     VisitKey,
@@ -37,7 +39,14 @@ def compute_reply(request):
     return ForwardReply(request.visit, EMPTY, EMPTY, EMPTY, None)
 
 
-async def serve_request(monkeypatch, estimated_seconds, run_request, check_consent, intercept_reply):
+async def serve_request(
+    monkeypatch,
+    estimated_seconds,
+    run_request,
+    check_consent,
+    intercept_reply,
+    unwrap_errors=raise_first_error,
+):
     """Return the agent's first reply to REQUEST, or raise the error that ends its service."""
     connection = Connection({})
     connection._channel = AGENT_CHANNEL
@@ -68,7 +77,7 @@ async def serve_request(monkeypatch, estimated_seconds, run_request, check_conse
     if reply.done():
         task.cancel()
         return reply.result()
-    with raise_first_error():
+    with unwrap_errors():
         return task.result()
 
 
@@ -111,3 +120,20 @@ async def test_changed_dataset_ends_the_service(monkeypatch, estimated_seconds):
         await serve_request(
             monkeypatch, estimated_seconds, Mock(side_effect=DatasetChangedError), Mock(), None
         )
+
+
+@run_async
+async def test_request_behind_the_ping_that_finds_a_saved_configuration_raises_no_other_error(monkeypatch):
+    """After a pause, the connection has both messages, and receives the second while the service ends."""
+    requests = iter([Ping(0.0), REQUEST])
+
+    async def receive_request(_):
+        await asyncio.sleep(0)
+        return next(requests, None) or await asyncio.Event().wait()
+
+    monkeypatch.setattr(service, "receive_request", receive_request)
+    monkeypatch.setattr(Connection, "offer_messages", Mock())
+    check_consent = Mock(side_effect=ConfigChangedError)
+    with pytest.raises(ExceptionGroup) as raised:
+        await serve_request(monkeypatch, 1.0, compute_reply, check_consent, None, contextlib.nullcontext)
+    assert raised.value.split(ConfigChangedError)[1] is None

@@ -101,6 +101,11 @@ def test_invalid_revenue_does_not_end_the_month(cluster, clients, http, revenue_
     assert clients["treasurer"].get_status().open_month == month
 
 
+def test_path_with_a_trailing_slash_gets_a_problem_instead_of_a_redirect(http, token):
+    body = {"base_version": 0, "rules": [{"type": "deny_all"}]}
+    assert_problem(send_request(http, "PUT", f"{PROFILE_PATH}/", token, json=body), 404)
+
+
 def test_openapi_document_is_complete(http):
     response = http.get("/openapi.json")
     document = response.json()

@@ -64,6 +64,11 @@ def test_only_a_nodes_own_demand_or_a_missing_custodian_skips_it(tmp_path):
         failures = get_failures(list(run_preflight(load_node_config(cluster, DEMANDING_OPERATOR))))
         assert "add min_member_count = 1" in failures["disclosure"]
 
+        # Two of the five members are protected.
+        for count, expected in (2, False), (3, True):
+            config = replace(load_node_config(cluster, DEMANDING_PROTECTED), min_member_count=count)
+            assert ("too few members count" in str(get_failures(list(run_preflight(config))))) == expected
+
         set_min_member_count(cluster, DEMANDING_OPERATOR, 3)
         set_min_member_count(cluster, DEMANDING_PROTECTED, 2)
         set_rules(cluster, PROTECTED, MaxUpdateNorm(0))

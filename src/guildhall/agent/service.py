@@ -5,7 +5,7 @@ import contextlib
 import functools
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 
 from msgspec.structs import replace
 
@@ -94,6 +94,13 @@ class AgentService:
             self._tasks.create_task(self._connector.run())
             raise await self._errors.get()
 
+    def _start_task(self, coroutine: Coroutine[object, object, None]) -> None:
+        """A connection can still deliver requests while run is ending. They get no reply."""
+        try:
+            self._tasks.create_task(coroutine)
+        except RuntimeError:
+            coroutine.close()
+
     async def _serve_worker(self, endpoint: Endpoint) -> None:
         connection = await connect_to_worker(
             endpoint, self._config.tls, self._runner.hello, AGENT_CHANNEL, self._check_consent
@@ -116,7 +123,7 @@ class AgentService:
                     arrival_time = _get_arrival_time(connection, request)
                     await self._request_limit.acquire()
                     self._threaded_request_count += 1
-                    self._tasks.create_task(self._answer_on_thread(connection, request, arrival_time))
+                    self._start_task(self._answer_on_thread(connection, request, arrival_time))
 
     def _follow_route(self, endpoint: Endpoint, route: Route) -> None:
         self._known_workers.add_workers([*route.all_workers, *route.workers])
@@ -133,7 +140,7 @@ class AgentService:
             self._send_with_consent(connection, await reply)
 
         if responder := self._runner.trial_responder:
-            self._tasks.create_task(send_reply(responder.start_reply(request)))
+            self._start_task(send_reply(responder.start_reply(request)))
 
     def _answer_inline(self, connection: Connection, request: Message) -> bool:
         """Answer request if it is a short pass, a Ping or a ModelUpdate, and return whether it was.
@@ -197,7 +204,7 @@ class AgentService:
             self._send_with_consent(connection, reply)
         checker = self._runner.probe_checker if isinstance(reply, ShareReply | VetoReply) else None
         if checker and checker.has_drawn_probes:
-            self._tasks.create_task(self._check_drawn_probes(checker))
+            self._start_task(self._check_drawn_probes(checker))
 
     async def _check_drawn_probes(self, checker: ProbeChecker) -> None:
         """A request that arrives meanwhile runs before the next part."""

@@ -68,6 +68,8 @@ def create_app(services: Services) -> ASGIApp:
         *create_dashboard_routes(),
     ]
     app = Starlette(routes=routes, exception_handlers={HTTPException: handle_error, Exception: handle_error})
+    # A client that follows no redirect would take one for a successful write.
+    app.router.redirect_slashes = False
     return AnonymousRequestLimit(
         OtherRequestCharge(app, services), lambda: services.ledger.metadata.latest_view
     )

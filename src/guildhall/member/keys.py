@@ -6,7 +6,7 @@ from guildhall.accounting.control.member_keys import verify_signatures
 from guildhall.client import Client
 from guildhall.client.key_files import create_recovery_key, find_signing_key, read_recovery_key, write_key
 from guildhall.client.signing import sign_context
-from guildhall.errors import ConflictError, InvalidInputError
+from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, UnavailableError
 from guildhall.schemas import SigningContext
 
 
@@ -65,5 +65,14 @@ def rotate_signing_key(client: Client, context: SigningContext, recovery_key_fil
         previous_sequence = previous.certificate.sequence
     key = recovery_key.create_signing_key(previous_sequence)
     path = write_key(client.key_directories[0], key)
-    client.register_keys(member_id, sign_context(key, context, "keys"))
+    try:
+        client.register_keys(member_id, sign_context(key, context, "keys"))
+    except GuildhallError as error:
+        # The next signature would use the new file, and so rotate the key after all.
+        if isinstance(error, UnavailableError):
+            raise UnavailableError(f"{error}. The new key {path} takes effect with its first use") from error
+        signed = client.get_signing_context(member_id).signed_profile
+        if not signed or signed.certificate != key.certificate:
+            path.unlink()
+            raise
     return path

@@ -14,7 +14,13 @@ from guildhall.accounting.steps.absences import UNSCHEDULED_REASONS
 from guildhall.orchestrator.assignment import Shards, assign_members, choose_candidates
 from guildhall.orchestrator.code_agreement import describe_code_mismatch
 from guildhall.orchestrator.layout import group_workers, list_dedicated_coordinators
-from guildhall.orchestrator.noise_plans import Flags, StatusReader, choose_session_key, plan_noise
+from guildhall.orchestrator.noise_plans import (
+    Flags,
+    StatusReader,
+    choose_session_key,
+    merge_minimums,
+    plan_noise,
+)
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.transport.routes import Route, RouteIndexes, Router, name_routes
@@ -24,6 +30,7 @@ from guildhall.wire.step_messages import (
     StartEpoch,
     StartTraining,
     UpdateControl,
+    UpdateDemands,
     UpdateRoutes,
     WorkerStatus,
 )
@@ -93,10 +100,14 @@ class Membership:
         self._warm_names: set[str] = set()
         self._allocation = self.table.allocation
         self._route_inputs: tuple[object, ...] = ()
+        self._minimums = np.zeros((0, 2), np.uint16)
+        self._sent_demands = UpdateDemands(b"")
 
     def initialize_workers(self, names: Sequence[str]) -> list[Send]:
         """Return the first messages of this epoch for workers that need the whole control state."""
         sends = [Send(tuple(names), StartEpoch(self.epoch, self.control))]
+        if self._sent_demands.minimums:
+            sends.append(Send(tuple(names), self._sent_demands))
         return [*sends, Send(tuple(names), UpdateRoutes.encode_routes(self.routes))] if self.routes else sends
 
     def start_training(self, head: Head, head_epoch: int) -> Send:
@@ -116,6 +127,16 @@ class Membership:
 
     def update_routes(self, now: float) -> list[Send]:
         self._update_nodes(now)
+        return [*self._send_routes(now), *self._send_demands()]
+
+    def _send_demands(self) -> list[Send]:
+        demands = UpdateDemands(self._minimums.tobytes())
+        if not self._readiness or demands == self._sent_demands:
+            return []
+        self._sent_demands = demands
+        return [Send(tuple(self.pool.connected_names), demands)]
+
+    def _send_routes(self, now: float) -> list[Send]:
         previous_readiness = self._readiness
         self._readiness = {} if self.pool.is_discovering(now) else self.pool.get_readiness(now)
         if not self._readiness:
@@ -222,6 +243,7 @@ class Membership:
                 self._failure_times.pop(index, None)
             self._reported_node_indexes, self._connected_node_indexes = reported, node_indexes
         self.nodes = self._status_reader.find_ready_nodes(self.control, statuses, session_key)
+        self._minimums = merge_minimums(self._minimums, self.nodes)
         self.visit_quotas = self.table.quotas * (self.table.intervals > 0)
         could_contribute = self.can_contribute
         self.can_contribute = plan_noise(self.nodes, self.visit_quotas > 0).can_contribute

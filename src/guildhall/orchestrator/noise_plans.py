@@ -94,6 +94,15 @@ def _tabulate_status(control: ControlState, status: WorkerStatus) -> NDArray[np.
     return np.array(rows, np.int64).reshape(-1, 4)
 
 
+def merge_minimums(minimums: NDArray[np.uint16], nodes: ReadyNodes) -> NDArray[np.uint16]:
+    """Return the rows of UpdateDemands. A member without a ready node keeps its row of minimums."""
+    merged = np.ones((len(nodes.is_ready), 2), "<u2")
+    merged[: len(minimums)] = minimums
+    is_ready = nodes.is_ready.any(axis=1)
+    merged[is_ready] = np.column_stack([nodes.protected_minimums, nodes.operator_minimums])[is_ready]
+    return merged
+
+
 def plan_noise(nodes: ReadyNodes, is_visited: Flags) -> NoisePlan:
     """A node with the min_member_count of 1 depends on no other member."""
     sends_shares = is_visited & nodes.has_share_node & (nodes.session_key is not None)

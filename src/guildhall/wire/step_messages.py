@@ -340,6 +340,7 @@ OrchestratorMessage = (
     | StartEpoch
     | UpdateControl
     | UpdateRoutes
+    | UpdateDemands
     | StartTraining
     | TrainingMessage
     | StoreSteps

@@ -239,6 +239,8 @@ class WorkerServer:
                 self._perform_actions(core.update_control(events, self._list_planned_member_ids()))
             case step_messages.UpdateRoutes():
                 self._perform_actions(self._admission.update_routes(message.decode_routes()))
+            case step_messages.UpdateDemands():
+                self._admission.demands = message
             case step_messages.StartTraining():
                 core.trained_epoch = core.epoch
                 self._trainer = self._trainer or EpochTrainer(
