@@ -136,6 +136,41 @@ async def test_node_is_announced_once_per_stoppage_that_exceeds_the_timeout(rece
     assert summarize_events(receiver)[-1] == ("node.stopped", {"node_id": "node", "reason": reason})
 
 
+async def create_api_with_stopped_node(receiver):
+    api = await create_subscribed_api(receiver)
+    await api.ledger.metadata.append_change(events.NodeDataChanged("alder", "node", 1, "d"))
+    await api.ledger.leadership.send_heartbeat(
+        api.ledger.epoch, LeaderStatus(connected_nodes=encode_node_indexes([]))
+    )
+    return api
+
+
+@run_async
+async def test_stoppage_is_not_announced_again_after_a_time_without_a_leader(receiver, clock):
+    ledger = (await create_api_with_stopped_node(receiver)).ledger
+    for connected_nodes in encode_node_indexes([]), None, encode_node_indexes([]):
+        await ledger.leadership.send_heartbeat(ledger.epoch, LeaderStatus(connected_nodes=connected_nodes))
+        new_sender = sender.WebhookSender(ledger)
+        for _ in range(2):
+            await run_senders(new_sender)
+            clock.offset += 400
+        assert len(receiver.list_events("node.stopped")) == 1
+
+
+@run_async
+async def test_time_without_membership_is_no_stoppage(receiver, clock):
+    ledger = (await create_api_with_stopped_node(receiver)).ledger
+    running_sender = sender.WebhookSender(ledger)
+    for change in events.MemberRemoved("alder"), events.MemberAdmitted("alder"):
+        await ledger.metadata.append_change(change)
+        await run_senders(running_sender)
+        clock.offset += 400
+    assert receiver.list_events("node.stopped") == []
+
+    await run_senders(running_sender)
+    assert len(receiver.list_events("node.stopped")) == 1
+
+
 @pytest.mark.parametrize("indexes", [set(), {0}, {7, 8, 19_999}])
 def test_node_indexes_survive_their_encoding(indexes):
     assert decode_node_indexes(encode_node_indexes(indexes)) == indexes

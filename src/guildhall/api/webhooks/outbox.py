@@ -108,9 +108,9 @@ def set_webhook(
 
 
 def add_new_events(
-    outbox: Outbox, view: LedgerView, member: Member, stoppages: Mapping[int, Stoppage], now: float
+    outbox: Outbox, view: LedgerView, member: Member, stoppages: Mapping[int, Stoppage] | None, now: float
 ) -> Outbox:
-    """Return outbox itself if nothing has changed. stoppages is by node index."""
+    """Return outbox itself if nothing has changed. stoppages is by node index, or None while unknown."""
     facts = _list_past_facts(view, member)
     for node in member.nodes.values():
         if not (member.is_enrolled and node.certificate_serials):
@@ -122,11 +122,12 @@ def add_new_events(
         if expiry_time and (is_announced or (expiry_time - EXPIRY_WARNING_INTERVAL).timestamp() <= now):
             data: dict[str, str | int] = {"node_id": node.node_id, "expiry_time": expiry_time.isoformat()}
             facts[key] = Fact("certificate.expiring", data)
-        if stoppage := stoppages.get(node.index):
-            # A server that has just started must not take an announced stoppage for a new one.
-            key = f"node/{node.node_id}"
-            if key in outbox.announced or stoppage.seconds >= outbox.webhook.node_timeout_seconds:
-                facts[key] = Fact("node.stopped", {"node_id": node.node_id, "reason": stoppage.reason})
+        key, stoppage = f"node/{node.node_id}", (stoppages or {}).get(node.index)
+        # A server that has just started must not take an announced stoppage for a new one.
+        if key in outbox.announced and (stoppage or stoppages is None):
+            facts[key] = Fact("node.stopped", {})
+        elif stoppage and stoppage.seconds >= outbox.webhook.node_timeout_seconds:
+            facts[key] = Fact("node.stopped", {"node_id": node.node_id, "reason": stoppage.reason})
     if facts.keys() == outbox.announced:
         return outbox
     for key, fact in facts.items():

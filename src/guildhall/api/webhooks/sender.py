@@ -90,7 +90,8 @@ class WebhookSender:
                 continue
             if outbox.is_suspended(view, member):
                 continue
-            updated = add_new_events(outbox, view, member, self._stoppages, time.time())
+            stoppages = None if connected_indexes is None else self._stoppages
+            updated = add_new_events(outbox, view, member, stoppages, time.time())
             if self._is_due(member_id, outbox) or updated is not outbox:
                 self._busy_member_ids.add(member_id)
                 tasks.create_task(self._run_deliveries(member_id, updated, revision))
@@ -106,7 +107,7 @@ class WebhookSender:
             self._stoppages.pop(node.index, None)
             stop_time = self._stop_times.pop(node.index, now := time.monotonic())
             # A node without a dataset_digest has never trained.
-            if reason and node.dataset_digest:
+            if reason and node.dataset_digest and member.is_enrolled and node.certificate_serials:
                 self._stop_times[node.index] = stop_time
                 self._stoppages[node.index] = Stoppage(reason, now - stop_time)
 
