@@ -7,12 +7,14 @@ from typing import Annotated
 from msgspec import Meta
 
 from guildhall import schemas
+from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.records import GENESIS_STEP
 from guildhall.api.access import READERS, STAFF, authorize_caller
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, UrlNumber
 from guildhall.api.reader import require_committed_step
 from guildhall.api.visibility import INSPECTORS, select_checkpoint_arrays
+from guildhall.errors import PermissionDeniedError
 from guildhall.formats.weights import encode_checkpoint
 from guildhall.ledger.export import stream_credit_export, stream_export
 from guildhall.ledger.training.training_state import load_training_state
@@ -60,14 +62,14 @@ async def get_model_manifest(context: RequestContext, version: UrlNumber) -> sch
 @group.add_operation("GET", "/v1/models/{version}/weights", READERS)
 async def download_weights(context: RequestContext, version: UrlNumber) -> bytes:
     """Return the trainable parameters as safetensors, or 410 if the retention policy removed them."""
-    require_committed_step(context.view, version - 1)
+    await _authorize_download(context, version)
     return await context.ledger.replicas.get_weights(context.view.head, version)
 
 
 @group.add_operation("GET", "/v1/models/{version}/optimizer-state", READERS)
 async def download_optimizer_state(context: RequestContext, version: UrlNumber) -> bytes:
     """Return the checkpoint as safetensors. A member or treasurer receives only second_moment."""
-    require_committed_step(context.view, version - 1)
+    await _authorize_download(context, version)
     _, checkpoint = await load_training_state(context.ledger.replicas, context.view.head, version)
     return encode_checkpoint(select_checkpoint_arrays(checkpoint, context.caller.role))
 
@@ -133,3 +135,18 @@ async def _measure_step_rate(context: RequestContext, latest: schemas.HistoryPoi
     start = await context.services.reader.get_history_point(context.view, start_version)
     elapsed_seconds = latest.timestamp - start.timestamp
     return (latest.version - start_version) / elapsed_seconds if elapsed_seconds > 0 else None
+
+
+async def _authorize_download(context: RequestContext, version: int) -> None:
+    """Later versions would show a former member the updates that nodes have disclosed only to members."""
+    view, member_id = context.view, context.caller.member_id
+    require_committed_step(view, version - 1)
+    if member_id is None or (member := view.control.get_member(member_id)).is_enrolled:
+        return
+    for step in range(max(0, version - 1), min(version + 1, view.head.model_version)):
+        record = (await context.services.reader.get_step(view, step)).record
+        if member.index in decode_entries(record.entries)["member_index"]:
+            return
+    raise PermissionDeniedError(
+        f"{member_id=} is no longer a member, and has no entry in a step that used or produced {version=}"
+    )
