@@ -12,6 +12,7 @@ from guildhall.accounting.entries import Reason, Status, create_entries
 
 MEMBER_COUNT = 12
 DIGESTS = {3: "3fd3d88b72902588", 4: "7cdbff7f44609f87"}
+RELEASED_RULES = PayRules(min_agreement_percent=60)
 
 
 def generate_steps(step_count=400):
@@ -43,6 +44,6 @@ def generate_steps(step_count=400):
 def test_discounts_equal_those_of_the_releases(format_version):
     replay, digest = LegacyDiscounts(), hashlib.sha256()
     for allocation, entries in generate_steps():
-        for values in replay.replay_step(PayRules(), allocation, entries, format_version).values():
+        for values in replay.replay_step(RELEASED_RULES, allocation, entries, format_version).values():
             digest.update(values.tobytes())
     assert digest.hexdigest()[:16] == DIGESTS[format_version]

@@ -1,7 +1,10 @@
 import numpy as np
 import pytest
 
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.quotas import Allocation
 from guildhall.accounting.entries import Status, create_entries
+from guildhall.accounting.pay.discounts import compute_discounts
 from guildhall.accounting.steps.standings import MAX_LABEL_SAMPLES, UNIT, LabelControls, advance_standings
 from guildhall.formats.standings import copy_rows
 from guildhall.learning.label_evidence import MIN_CONTROL_PAIR_COUNT, LabelTester
@@ -12,7 +15,7 @@ TRUE_LEVEL, RANDOM_LEVEL, RANDOM_SCORE = 1000, 9000, 500
 def collect_evidence(step_count=40, levels=(TRUE_LEVEL, RANDOM_LEVEL), limit_ratios=1.0, **columns):
     """Return the entries, with shape [steps, members]. A score is per undiscounted sample."""
     generator, tester = np.random.default_rng(0), LabelTester()
-    entries = create_entries(step_count * len(columns["label_product"])).reshape(step_count, -1)
+    entries = create_entries(step_count * np.shape(columns["label_product"])[-1]).reshape(step_count, -1)
     entries["member_index"], entries["status"] = np.arange(entries.shape[1]), Status.APPLIED
     for name, values in ({"sample_count": 10, "score": RANDOM_SCORE} | columns).items():
         entries[name] = values
@@ -72,6 +75,44 @@ def test_evidence_waits_for_an_applied_entry():
     statuses = np.where(np.arange(40)[:, None] == 20, Status.VETOED, Status.APPLIED)
     weights = collect_evidence(label_product=[0], status=statuses)["label_weight"][19:23, 0]
     assert weights.tolist() == [10 * UNIT, 0, 10 * UNIT, 10 * UNIT]
+
+
+def compute_label_discounts(entries):
+    """Return the discounts under the default rules, with shape [steps, members]."""
+    entries["update_norm"], standings, discounts = entries["status"] == Status.APPLIED, np.zeros(0), []
+    allocation = Allocation(np.arange(entries.shape[1]), {}, np.zeros(entries.shape[1], np.int64))
+    for step_entries in entries:
+        standings = advance_standings(standings, step_entries)
+        discounts.append(compute_discounts(PayRules(), allocation, standings, ignores_norms=True))
+    return np.array(discounts)
+
+
+def compute_joiner_discounts(fractions):
+    """Member 1 joins after 20 steps. Its products are at fractions between the controls."""
+    products = np.full((20 + len(fractions), 2), TRUE_LEVEL)
+    products[20:, 1] += ((RANDOM_LEVEL - TRUE_LEVEL) * np.array(fractions)).astype(int)
+    statuses = np.full(products.shape, Status.APPLIED)
+    statuses[:20, 1] = Status.SKIPPED
+    columns = {"label_product": products, "status": statuses, "sample_count": 32}
+    return compute_label_discounts(collect_evidence(len(products), **columns))[20:, 1]
+
+
+def test_joiner_is_not_discounted_while_the_model_learns_its_labels():
+    """The largest estimate that a run has shown for such a member was 48%. Its score does not clear it."""
+    assert not compute_joiner_discounts([0.6, 0.6, 0.55, 0.5, *np.linspace(0.5, 0, 12), *[0] * 40]).any()
+
+
+def test_joiner_with_random_labels_is_discounted_within_a_few_visits():
+    discounts = compute_joiner_discounts([1] * 100)
+    assert discounts[8:].min() == 990
+    assert discounts.mean() > 930
+
+
+@pytest.mark.parametrize(("fraction", "low", "high"), [(0.2, 0, 0), (0.4, 300, 400), (0.5, 550, 700)])
+def test_partly_wrong_labels_lose_about_their_share(fraction, low, high):
+    product = TRUE_LEVEL + fraction * (RANDOM_LEVEL - TRUE_LEVEL)
+    entries = collect_evidence(100, label_product=[product], sample_count=32)
+    assert low <= compute_label_discounts(entries)[-1, 0] <= high
 
 
 def collect_head_evidence(

@@ -78,7 +78,7 @@ def test_model_that_ignores_word_order_discounts_nobody():
 
 
 def test_discount_ends_after_the_member_replaces_its_text():
-    discounts = inspect_texts([[SHUFFLED]] * 20 + [[ORIGINAL]] * 80)["discount"][:, 0]
+    discounts = inspect_texts([[SHUFFLED]] * 20 + [[ORIGINAL]] * 90)["discount"][:, 0]
     assert discounts[20] == MAX_DISCOUNT and discounts[-1] == 0
 
 

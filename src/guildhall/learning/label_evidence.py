@@ -41,10 +41,14 @@ MAX_FRACTION = 3
 # correct while the score per sample exceeds that of random labels by this many standard deviations.
 MIN_SCORE_EXCESS = 0.25
 SCORE_HORIZON_SAMPLES = 128
+# The score falls before the model has fully learned such labels, and a joiner has no earlier evidence that
+# outweighs them. So this is subtracted from its fraction of wrong labels, and decays over that many samples.
+JOINER_MARGIN = 0.3
+JOINER_HORIZON_SAMPLES = 1000
 
 _MEMBER_DTYPE = np.dtype(
     [(name, "f8") for name in (*LABEL_COLUMNS, "score_excess", "scored_count", "has_random_words")]
-    + [("standing", "f8", 2)]
+    + [("standing", "f8", 2), ("is_known", "?"), ("margin", "f8")]
 )
 
 
@@ -93,6 +97,9 @@ class LabelTester:
             for index, pairs in self._controls.items()
             if len(pairs) >= MIN_CONTROL_PAIR_COUNT
         }
+        new_indexes = applied["member_index"][~self._read_members(applied["member_index"])["is_known"]]
+        self._members["is_known"][new_indexes] = True
+        self._members["margin"][new_indexes] = JOINER_MARGIN * bool(summaries)
         # The controls lack a member's noise.
         noise_variances = UNIT**2 * applied["has_noise"].astype(np.float64)
         summary = summaries.get(0)
@@ -123,6 +130,8 @@ class LabelTester:
         min_excesses = MIN_SCORE_EXCESS * members["scored_count"] + np.sqrt(members["scored_count"])
         max_fractions = MAX_FRACTION * (members["score_excess"] <= min_excesses)
         fractions = ((applied["label_product"] - true_levels) / gaps).clip(-MAX_FRACTION, max_fractions)
+        fractions -= members["margin"]
+        members["margin"] *= JOINER_HORIZON_SAMPLES / (JOINER_HORIZON_SAMPLES + counts)
         # Text has a product of 0, which would dilute the evidence of random words.
         weights = UNIT * sample_weights * counts * (members["has_random_words"] == 0)
         evidence = np.stack([weights, weights * fractions], axis=1)

@@ -39,7 +39,7 @@ class PayRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     min_novelty_percent: Annotated[int, Meta(ge=0, le=100)] = 95
     # A member whose labels agree with the model less often, beyond chance, is discounted. This limit is
     # relative to the validation samples of the same tasks.
-    min_agreement_percent: Annotated[int, Meta(ge=0, le=100)] = 60
+    min_agreement_percent: Annotated[int, Meta(ge=0, le=100)] = 70
     # A month's settlement pays at most this net score per sample. A discounted sample counts less.
     max_rate_percent: Annotated[int, Meta(ge=100, le=10**9)] = 120
     # If omitted, the rule in force stays. A new cooperative starts with "smoothed".
