@@ -17,6 +17,7 @@ from guildhall.dataplane.arena import Arena
 from guildhall.formats.weights import Vector
 from guildhall.learning.exclusion import omit_tasks
 from guildhall.learning.planner import get_sample_indexes
+from guildhall.learning.sketches import hash_texts
 from guildhall.learning.traversal import EncoderPass, is_computed_by_node, run_local_visit, run_trunk
 from guildhall.models.flat import FlatModel
 from guildhall.scheduling.deadlines import TimerSettings
@@ -147,10 +148,11 @@ class _NodeVisit:
             np.ascontiguousarray(batch.labels[rows], np.int32).data,
             None,
         )
+        text_hashes = hash_texts(batch)[rows].tobytes()
         return (
-            ForwardReply(*fields)
+            ForwardReply(*fields, text_hashes=text_hashes)
             if gradient is None
-            else LocalReply(*fields, self._encode_gradient(gradient))
+            else LocalReply(*fields, self._encode_gradient(gradient), text_hashes=text_hashes)
         )
 
     def run_backward(self, request: BackwardRequest) -> BackwardReply:

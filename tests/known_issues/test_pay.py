@@ -15,7 +15,7 @@ from guildhall.learning.curvature import (
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.scoring import compute_score
 from guildhall.learning.step_scoring import evaluate_part
-from guildhall.learning.traversal import EncoderPass, run_visit
+from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update, compute_scale
 from guildhall.learning.validation_pool import combine_parts, split_draw
 from guildhall.models.factory import build_model
@@ -26,7 +26,7 @@ from tests.accounting.test_discounts import History
 from tests.learning import test_passes as passes
 from tests.learning.test_inspection import read_rows
 from tests.learning.test_label_evidence import RANDOM_LEVEL, RANDOM_SCORE, collect_evidence, compute_fractions
-from tests.support.models import STANDIN_SPEC, create_small_spec
+from tests.support.models import create_small_spec
 from tests.support.random_steps import create_step, get_percentages, settle_months
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pay limits miss this case")
@@ -73,27 +73,6 @@ def test_protected_update_of_150_percent_of_the_norm_limit_is_refused():
     max_norm = np.linalg.norm(update) / 1.5
     products = RandomRows(bytes(SEED_BYTES), len(update)).multiply_share(update)
     assert estimate_norm(products, len(update), max_norm) is None
-
-
-def test_distinct_texts_from_50_forms_are_not_discounted_as_repeats():
-    model = build_model(STANDIN_SPEC)
-    samples = create_validation_set(model.spec, 0, 3 * passes.LARGE_SIZE)
-    weights = model.initial_weights[: model.encoder_parameter_count]
-    control = passes.report_sizes(dict.fromkeys(passes.MEMBER_IDS, passes.LARGE_SIZE))
-
-    def compute_discount(form_count):
-        def read_visit(member_index, rows):
-            batch = samples[member_index * passes.LARGE_SIZE + rows]
-            if member_index == 0:
-                forms = samples[rows % form_count]
-                batch.tokens[:, :-4], batch.labels[:] = forms.tokens[:, :-4], forms.labels
-            return EncoderPass(model, weights, batch, 0).activations, batch.labels
-
-        return passes.compute_step_discounts([control] * 80, read_visit)[-1, 0]
-
-    if compute_discount(form_count=passes.LARGE_SIZE):
-        pytest.fail("texts that share no form are discounted")
-    assert compute_discount(form_count=50) == 0
 
 
 def test_nine_of_ten_protected_scores_are_within_a_tenth_of_the_direct_score():

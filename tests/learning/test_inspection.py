@@ -38,8 +38,8 @@ def inspect_visits(*visitors, step_count=40):
     return shares | {"copied_member_index": late["copied_member_index"].max(axis=0)}
 
 
-def sketch_rows(activations, labels, member_index):
-    return sketch_samples(activations, np.zeros_like(labels), labels, member_index)
+def sketch_rows(activations, labels, member_index, text_hashes=0):
+    return sketch_samples(activations, np.zeros_like(labels), labels, member_index, text_hashes)
 
 
 def read_rows(rows):

@@ -10,9 +10,14 @@ from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.entries import Status, create_entries
 from guildhall.accounting.pay.discounts import compute_discounts
 from guildhall.accounting.steps.standings import advance_standings
+from guildhall.data.synthetic import create_validation_set
 from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.planner import derive_permutation_seed, get_sample_indexes
+from guildhall.learning.sketches import hash_texts
+from guildhall.learning.traversal import EncoderPass
+from guildhall.models.factory import build_model
 from tests.learning.test_inspection import read_rows, sketch_rows
+from tests.support.models import STANDIN_SPEC
 from tests.support.worker import NODE_IDS, create_control
 
 MEMBER_IDS = ["small", "large-1", "large-2"]
@@ -31,7 +36,7 @@ def set_size(control, member_id, size):
 def compute_step_discounts(controls, read_visit, period=1, steps_per_epoch=10**6, get_quota=lambda _: QUOTA):
     """Return the discounts with shape [steps, members]. controls has each step's control state.
 
-    read_visit maps a member index and sample indexes to activations and labels.
+    read_visit maps a member index and sample indexes to activations, labels and optionally text hashes.
     period and get_quota are member 0's.
     """
     inspector = SampleInspector()
@@ -55,7 +60,8 @@ def compute_step_discounts(controls, read_visit, period=1, steps_per_epoch=10**6
             rows = get_sample_indexes(
                 seed, index, nodes[index].sample_count, cursors[index], entries["sample_count"][index]
             )
-            data += sketch_rows(*read_visit(index, rows), index)
+            activations, labels, *text_hashes = read_visit(index, rows)
+            data += sketch_rows(activations, labels, index, *text_hashes)
         cursors += entries["sample_count"]
         inspector.write_evidence(entries)
         inspector.add_sketches(data, entries, control)
@@ -157,3 +163,24 @@ def test_append_after_the_copy_does_not_make_the_original_a_copy():
     discounts = compute_sharing_discounts({"large-1": 300, "small": 330})
     assert discounts[50:, 0].mean() < 1.25 * discounts[50:, 1].mean()
     assert discounts[:, :2].max() < 700
+
+
+@pytest.mark.parametrize(
+    ("form_count", "field_count", "member_indexes", "is_discounted"),
+    [(50, 4, [0], False), (5, 2, [0], False), (50, 4, [0, 1], False), (50, 0, [0], True)],
+)
+def test_only_equal_texts_are_repeats_or_copies(form_count, field_count, member_indexes, is_discounted):
+    """The texts of member_indexes are forms, of which only the last field_count tokens vary."""
+    model = build_model(STANDIN_SPEC)
+    samples = create_validation_set(model.spec, 0, 3 * LARGE_SIZE)
+    weights = model.initial_weights[: model.encoder_parameter_count]
+
+    def read_visit(member_index, rows):
+        batch = samples[member_index * LARGE_SIZE + rows]
+        if member_index in member_indexes:
+            forms, end = samples[rows % form_count], model.spec.sequence_length - field_count
+            batch.tokens[:, :end], batch.labels[:] = forms.tokens[:, :end], forms.labels
+        return EncoderPass(model, weights, batch, 0).activations, batch.labels, hash_texts(batch)
+
+    discounts = compute_step_discounts([report_sizes(dict.fromkeys(MEMBER_IDS, LARGE_SIZE))] * 80, read_visit)
+    assert discounts[20:, 0].min() > 700 if is_discounted else not discounts.any()

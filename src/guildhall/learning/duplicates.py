@@ -14,6 +14,7 @@ from guildhall.learning.sketches import (
     SKETCHES_PER_STEP,
     VALIDATION_INDEX,
     VALIDATION_SKETCHES_PER_STEP,
+    TextHashes,
 )
 
 NOVELTY_WINDOW_STEPS = 2048
@@ -79,6 +80,7 @@ class DuplicateIndex:
     def __init__(self) -> None:
         # A ring buffer. Row 0 is unused, so that 0 marks an empty slot of the tables.
         self._signatures = np.zeros((HISTORY_SIZE + 1, SIGNATURE_BITS // 64), np.uint64)
+        self._text_hashes = np.zeros(HISTORY_SIZE + 1, np.uint16)
         self._observations = np.zeros(HISTORY_SIZE + 1, _OBSERVATION_DTYPE)
         self._tables = np.zeros(TABLE_COUNT * TABLE_SIZE, np.int32)
         self._sample_count = 0
@@ -92,14 +94,19 @@ class DuplicateIndex:
         residuals: Matrix,
         whitening: Matrix,
         class_indexes: IntArray,
+        text_hashes: TextHashes,
         origins: Origins,
         step: int,
     ) -> Matches:
-        """Add one step's samples, which can also match each other. step counts from the index's creation."""
+        """Add one step's samples, which can also match each other. step counts from the index's creation.
+
+        Samples with different text_hashes never match, unless one of these is 0.
+        """
         rows = (self._sample_count + np.arange(len(residuals))) % HISTORY_SIZE + 1
         self._sample_count += len(rows)
         signatures = np.packbits(residuals @ (whitening @ _get_hyperplanes()) > 0, axis=1).view(np.uint64)
         self._signatures[rows] = signatures
+        self._text_hashes[rows] = text_hashes
         observations = np.empty(len(rows), _OBSERVATION_DTYPE)
         observations["member_index"] = member_indexes = origins.member_indexes
         observations["node_index"] = origins.node_indexes
@@ -116,7 +123,9 @@ class DuplicateIndex:
         differences ^= signatures[:, None].repeat(TABLE_COUNT, axis=1)
         # A reduction along a short axis is several times slower than adding its slices.
         distances = sum(np.moveaxis(np.bitwise_count(differences).astype(np.uint16), -1, 0))
-        matches = self._observations.take(candidates * (distances <= MAX_DIFFERENT_BITS))
+        own_hashes, other_hashes = text_hashes[:, None], self._text_hashes.take(candidates)
+        may_be_equal = (own_hashes == other_hashes) | (np.minimum(own_hashes, other_hashes) == 0)
+        matches = self._observations.take(candidates * ((distances <= MAX_DIFFERENT_BITS) & may_be_equal))
         latest = matches.take(TABLE_COUNT * np.arange(len(rows)) + matches["expiry_step"].argmax(axis=1))
         # A newer observation replaces an older one in the tables, so it inherits the older one's mark.
         inherited_steps = matches["validation_expiry_step"].max(axis=1)

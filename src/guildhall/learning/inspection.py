@@ -110,7 +110,12 @@ class SampleInspector:
         residuals = self._statistics.add_sketches(sketches, class_indexes)
         origins = self._passes.get_origins(member_indexes)
         matches = self._index.match_samples(
-            residuals, self._statistics.whitening, class_indexes, origins, self._step_count
+            residuals,
+            self._statistics.whitening,
+            class_indexes,
+            sketches["text_hash"],
+            origins,
+            self._step_count,
         )
         is_seen = (matches.ages < NOVELTY_WINDOW_STEPS) & ~matches.is_validation
         recurrences = self._passes.explain_recurrences(member_indexes, is_seen, matches.origins)

@@ -6,7 +6,7 @@ import functools
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.data.batch import IntArray
+from guildhall.data.batch import Batch, IntArray
 
 SKETCH_WIDTH = 64
 # In fewer dimensions, unrelated samples would often match.
@@ -16,7 +16,14 @@ VALIDATION_SKETCHES_PER_STEP = 64
 # The member_index of a sketch from the validation pool.
 VALIDATION_INDEX = -1
 SKETCH_DTYPE = np.dtype(
-    [("member_index", "<i4"), ("task", "<i4"), ("label", "<i4"), ("vector", "<i2", (SKETCH_WIDTH,))]
+    [
+        ("member_index", "<i4"),
+        ("task", "<i4"),
+        ("label", "<i4"),
+        # A result of hash_texts, or 0 if it is unknown.
+        ("text_hash", "<u2"),
+        ("vector", "<i2", (SKETCH_WIDTH,)),
+    ]
 )
 
 # A text sketch is sent as consecutive sketches with this task. Its label is a visit's number of unlabelled
@@ -30,6 +37,7 @@ TEXT_SKETCH_DTYPE = np.dtype(
 
 Sketches = NDArray[np.void]
 TextSketches = NDArray[np.void]
+TextHashes = NDArray[np.uint16]
 
 
 class TextKind(enum.IntEnum):
@@ -40,8 +48,18 @@ class TextKind(enum.IntEnum):
     UNIFORM = 2
 
 
+def hash_texts(batch: Batch) -> TextHashes:
+    """Return a nonzero hash of each sample's tokens. Filled-in forms differ in it, but not in a sketch."""
+    products = batch.tokens.astype(np.uint32) @ _get_hash_factors(batch.tokens.shape[1])
+    return np.asarray(np.maximum(products >> 16, 1), np.uint16)
+
+
 def sketch_samples(
-    activations: NDArray[np.float32], tasks: IntArray, labels: IntArray, member_index: int | IntArray
+    activations: NDArray[np.float32],
+    tasks: IntArray,
+    labels: IntArray,
+    member_index: int | IntArray,
+    text_hashes: int | TextHashes = 0,
 ) -> bytes:
     """activations are finite, with shape [sample_count, *cut_shape]."""
     if activations.shape[-1] < MIN_CUT_WIDTH:
@@ -54,6 +72,7 @@ def sketch_samples(
     sketches["member_index"] = member_index
     sketches["task"] = tasks
     sketches["label"] = labels
+    sketches["text_hash"] = text_hashes
     sketches["vector"] = vectors
     return sketches.tobytes()
 
@@ -65,11 +84,13 @@ def sketch_visit(
     member_index: int | IntArray,
     batch_size: int,
     generator: np.random.Generator,
+    text_hashes: TextHashes | None = None,
 ) -> bytes:
     """Sketch the samples' share of SKETCHES_PER_STEP. A node must be unable to predict generator."""
     rows = np.flatnonzero(generator.random(len(tasks)) < SKETCHES_PER_STEP / batch_size)
     member_indexes = member_index[rows] if isinstance(member_index, np.ndarray) else member_index
-    return sketch_samples(activations[rows], tasks[rows], labels[rows], member_indexes)
+    hashes = 0 if text_hashes is None else text_hashes[rows]
+    return sketch_samples(activations[rows], tasks[rows], labels[rows], member_indexes, hashes)
 
 
 def encode_text_sketches(vectors: NDArray[np.float32], labels: int | IntArray, member_index: int) -> bytes:
@@ -77,7 +98,7 @@ def encode_text_sketches(vectors: NDArray[np.float32], labels: int | IntArray, m
     values = np.zeros((len(vectors), TEXT_SKETCH_WIDTH))
     values[:, : vectors.shape[1]] = vectors[:, :TEXT_SKETCH_WIDTH]
     limit = np.iinfo(np.int16).max
-    sketches = np.empty((len(vectors), TEXT_SKETCH_WIDTH // SKETCH_WIDTH), SKETCH_DTYPE)
+    sketches = np.zeros((len(vectors), TEXT_SKETCH_WIDTH // SKETCH_WIDTH), SKETCH_DTYPE)
     sketches["member_index"] = member_index
     sketches["task"] = TEXT_TASK
     sketches["label"] = np.reshape(labels, (-1, 1))
@@ -103,3 +124,8 @@ def _get_centering_projection(width: int) -> NDArray[np.float64]:
     matrix = np.random.RandomState(0).standard_normal((width, SKETCH_WIDTH))
     projection = np.eye(width, SKETCH_WIDTH) if width <= SKETCH_WIDTH else matrix
     return np.asarray(projection - projection.mean(axis=0))
+
+
+@functools.cache
+def _get_hash_factors(length: int) -> NDArray[np.uint32]:
+    return np.asarray(np.random.RandomState(0).randint(1 << 32, size=length, dtype=np.uint32) | 1)

@@ -14,7 +14,7 @@ from typing import Annotated, ClassVar
 from msgspec import Meta, Struct
 
 from guildhall.accounting.control.enforced_profiles import ClaimedProfile
-from guildhall.accounting.control.events import SampleCount
+from guildhall.accounting.control.events import ReportedTokenCount, SampleCount
 from guildhall.accounting.manifest import ReferenceOutput, VisitCodec
 from guildhall.accounting.profiles import MAX_MARGIN_EXPONENT, MAX_RULE_COUNT
 from guildhall.config import Disclosure, Endpoint, MemberCount, Region
@@ -79,6 +79,8 @@ class Hello(Message, frozen=True):
     min_member_count: MemberCount = 1
     message_version: int = 0
     allows_trials: bool = False
+    # See NodeDataChanged.
+    mean_token_count: ReportedTokenCount = 0
 
 
 class SignedRenewal(Struct, frozen=True):
@@ -113,7 +115,12 @@ class EmptyReply(FirstReply, frozen=True):
     row_count: ClassVar[int] = 0
 
 
-class ConsentingReply(FirstReply, frozen=True):
+class HashedReply(FirstReply, frozen=True, kw_only=True):
+    # The result of hash_texts for the labelled samples. If it is empty, similar samples count as repeats.
+    text_hashes: bytes = b""
+
+
+class ConsentingReply(HashedReply, frozen=True):
     """An int32 task index per sample. Per labelled sample: float32 activations and an int32 label index."""
 
     visit: VisitKey

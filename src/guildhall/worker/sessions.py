@@ -109,7 +109,12 @@ class AgentSession:
         return node if node and self.peer.serial in node.certificate_serials else None
 
     def has_data_of(self, node: Node) -> bool:
-        return node.has_dataset(self.hello.sample_count, self.hello.dataset_digest, self.hello.source_digest)
+        return node.has_dataset(*self.get_dataset_report())
+
+    def get_dataset_report(self) -> tuple[int, str, str, int]:
+        """Return the fields of NodeDataChanged that describe the data."""
+        hello = self.hello
+        return hello.sample_count, hello.dataset_digest, hello.source_digest, hello.mean_token_count
 
 
 class SessionRegistry:
@@ -264,10 +269,7 @@ class SessionRegistry:
                 # The minimum makes workers agree on a member whose nodes name different regions.
                 regions[member_id] = min(hello.region, regions.get(member_id, hello.region))
             if node and not session.has_data_of(node):
-                change = NodeDataChanged(
-                    member_id, node.node_id, hello.sample_count, hello.dataset_digest, hello.source_digest
-                )
-                data_changes.append(change)
+                data_changes.append(NodeDataChanged(member_id, node.node_id, *session.get_dataset_report()))
             elif node and node.sample_count and session.is_ready:
                 ready_member_ids.add(member_id)
                 if hello.disclosure.needs_noise:
