@@ -9,29 +9,40 @@ from guildhall.accounting.control import events
 from guildhall.accounting.control.pay_rules import LENGTH_SCALE, PayRules
 from guildhall.accounting.control.quotas import MIN_STEPS_PER_PASS, allocate_batch, compute_relative_lengths
 from guildhall.accounting.control.state import apply_events
+from guildhall.testing.checks.reference_schedule import ReferenceSchedule
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
 
+GENESIS = MemoryLedger().replicas.records[0]
 MEMBER_ID, MEDIAN_SIZE, MEDIAN_LENGTH, SEQUENCE_LENGTH = MEMBER_IDS[0], 100_000, 16, 512
 LENGTH_RULES = PayRules(mean_token_counts={MEMBER_ID: 10 * MEDIAN_LENGTH}, default_token_count=MEDIAN_LENGTH)
 
 
-def create_control(size, token_count, *changes):
+def create_log(size, token_count, *changes):
     """The other two members have MEDIAN_SIZE and MEDIAN_LENGTH."""
-    control = MemoryLedger().control
-    model = replace(control.manifest.model, sequence_length=SEQUENCE_LENGTH)
-    control = replace(control, manifest=replace(control.manifest, model=model))
+    created, *admissions = (event.change for event in GENESIS.events)
+    model = replace(created.manifest.model, sequence_length=SEQUENCE_LENGTH)
     changes = (
+        replace(created, manifest=replace(created.manifest, model=model)),
+        *admissions,
         events.PayRulesScheduled(PayRules(), FIRST_MONTH),
         events.PayRulesAdopted(FIRST_MONTH),
         events.NodeDataChanged(MEMBER_ID, "node", size, MEMBER_ID, "", token_count),
         *(events.NodeDataChanged(key, "node", MEDIAN_SIZE, key, "", MEDIAN_LENGTH) for key in MEMBER_IDS[1:]),
         *changes,
     )
-    return apply_events(control, (events.Event(*each) for each in enumerate(changes, control.sequence + 1)))
+    return tuple(events.Event(*each) for each in enumerate(changes, 1))
+
+
+def create_control(*arguments):
+    return apply_events(None, create_log(*arguments))
 
 
 def compute_quota(*arguments):
-    return allocate_batch(create_control(*arguments)).quotas[MEMBER_ID]
+    """The independent checker must agree."""
+    quotas, reference = allocate_batch(create_control(*arguments)).quotas, ReferenceSchedule()
+    reference.skip_step(replace(GENESIS, events=create_log(*arguments)))
+    assert list(quotas.values()) == reference.quotas.tolist()
+    return quotas[MEMBER_ID]
 
 
 @given(st.integers(2000, MEDIAN_SIZE), st.integers(1, SEQUENCE_LENGTH // MEDIAN_LENGTH))

@@ -16,6 +16,7 @@ from guildhall.scheduling.deadlines import TimerSettings
 from guildhall.scheduling.durations import DurationEstimate, Visits
 from guildhall.wire.step_messages import ShardUpdate, StepKey
 from tests.orchestrator.test_plans import NOW, apply_changes, build_plans, create_membership
+from tests.support.worker import NODE_IDS
 
 ONES = np.ones(2, np.int64)
 
@@ -94,9 +95,16 @@ def test_size_of_a_visit_has_a_protected_nodes_probes_and_no_excluded_samples():
 
 
 @pytest.mark.parametrize("token_count", [16, 256])
-def test_member_with_long_samples_is_slow_only_without_a_verified_length(token_count):
+@pytest.mark.parametrize("is_verified", [False, True])
+def test_member_with_long_samples_is_slow_only_without_a_known_length(token_count, is_verified):
     rules = PayRules(mean_token_counts={"member-0": token_count}, default_token_count=16)
-    membership = create_membership(["members"] * 32, events.PayRulesScheduled(rules, "2999-01"))
+    reports = [
+        events.NodeDataChanged(f"member-{index}", node_id, 100, "data", "", 4 if index else token_count // 4)
+        for index in range(32)
+        for node_id in NODE_IDS
+    ]
+    changes = [events.PayRulesScheduled(rules, "2999-01")] if is_verified else reports
+    membership = create_membership(["members"] * 32, *changes)
     (plan,) = build_plans(membership, [0])
     assert plan.visit_sizes[:2].tolist() == [2 * token_count, 32]
     step = PendingStep(plan, SimpleNamespace(control=membership.control), {"worker": range(4)}, ())

@@ -135,7 +135,8 @@ class Planner:
             visit_seconds=estimate.estimate_visit_seconds(periods),
             round_trip_seconds=estimate.estimate_round_trip_seconds(),
             probe_counts=probe_counts,
-            visit_sizes=(scale_by_length(control, np.arange(member_count), quotas) + probe_counts)
+            relative_lengths=table.relative_lengths,
+            visit_sizes=(scale_by_length(quotas, table.relative_lengths) + probe_counts)
             * is_visited
             // periods,
         )

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.control.events import Event
-from guildhall.accounting.control.pay_rules import LENGTH_SCALE, get_verified_data
+from guildhall.accounting.control.pay_rules import LENGTH_SCALE
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepRecord
@@ -68,17 +68,13 @@ class Plan:
     round_trip_seconds: Floats
     # The probe samples that a node which sends shares evaluates within its visit.
     probe_counts: Integers
+    relative_lengths: Integers
     visit_sizes: Integers
 
 
-def scale_by_length(control: ControlState, member_indexes: Integers, sample_counts: Integers) -> Integers:
-    """Return the samples of the default length that take as long. A scheduled length counts at once."""
-    lengths = np.full(len(control.members), LENGTH_SCALE)
-    schedule = control.scheduled_pay_rules
-    for member_id, data in get_verified_data(schedule.rules if schedule else control.pay_rules).items():
-        if member := control.members.get(member_id):
-            lengths[member.index] = data.relative_length
-    return np.asarray(-(-sample_counts * lengths[member_indexes] // LENGTH_SCALE))
+def scale_by_length(sample_counts: Integers, relative_lengths: Integers) -> Integers:
+    """Return the samples of the default length that take as long."""
+    return np.asarray(-(-sample_counts * relative_lengths // LENGTH_SCALE))
 
 
 @dataclass(frozen=True)
@@ -204,7 +200,7 @@ class PendingStep:
         """A node that sends shares also evaluates its member's probes within the visit."""
         indexes = entries["member_index"]
         counts = scale_by_length(
-            self._pin.control, indexes, self.plan.quotas[indexes] - entries["excluded_count"]
+            self.plan.quotas[indexes] - entries["excluded_count"], self.plan.relative_lengths[indexes]
         )
         # A late entry does not name its node.
         may_send_shares = (entries["is_protected"] > 0) | (entries["reason"] == Reason.LATE)

@@ -315,12 +315,12 @@ class WorkerServer:
         return self._trainer.list_planned_member_ids() if self._trainer else set()
 
     def _raise_agent_limits(self, max_quota: int) -> None:
-        """Allow the largest valid reply: a gradient, and activations, a task and a label for each sample."""
+        """Allow the largest valid reply: a gradient, and each sample's activations, task, label and hash."""
         model = self._components.scoring.model
         has_custodian = self._config.custodian is not None
         is_whole = model.spec.requires_local_visits or has_custodian
         gradient_size = model.parameter_count if is_whole else model.encoder_parameter_count
-        value_count = gradient_size + max_quota * (math.prod(model.cut_shape) + 2)
+        value_count = gradient_size + max_quota * (math.prod(model.cut_shape) + 3)
         channel = self._agent_channel
         channel.max_frame_bytes = max(
             channel.max_frame_bytes, FLOAT32_BYTES * value_count + FRAME_OVERHEAD_BYTES

@@ -2,6 +2,7 @@
 
 import functools
 import heapq
+from collections.abc import Sequence
 from fractions import Fraction
 
 import numpy as np
@@ -19,8 +20,12 @@ def compute_quotas(
     has_pay_rules: bool,
     floor_sample_count: int,
     is_language_model: bool = False,
+    length_ratios: Sequence[Fraction] = (),
 ) -> tuple[Integers, list[Integers]]:
-    """Return the quotas of step 0, and each group of member indexes within which they rotate."""
+    """Return the quotas of step 0, and each group of member indexes within which they rotate.
+
+    length_ratios are the lengths that count toward the members' sizes, relative to the median length.
+    """
     if not sizes.any():
         return np.zeros_like(sizes), []
     ranking = np.sort(sizes[sizes > 0])
@@ -35,6 +40,11 @@ def compute_quotas(
     max_quotas = np.full(len(sizes), max_quota)
     if has_pay_rules:
         equal_share = np.clip(batch_size // member_count, policy.min_quota, max_quota)
+        sizes = sizes.copy()
+        for index, ratio in enumerate(length_ratios):
+            size = int(sizes[index])
+            factor = min(ratio, Fraction(median_size, 8 * int(equal_share)))
+            sizes[index] = max(size, min(median_size, int(size * factor)))
         size_bounds = 2 * equal_share * sizes // median_size
         max_quotas = np.minimum(size_bounds, np.where(is_verified, max_quota, equal_share))
     quotas = _apportion_samples(

@@ -9,6 +9,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from fractions import Fraction
 
 import numpy as np
 
@@ -61,6 +62,7 @@ class _Node:
     original: tuple[int, int] | None = None
     # The last source_digest that it has reported, with its digest_sequence then.
     source: tuple[str, int] | None = None
+    mean_token_count: int = 0
 
 
 @dataclass
@@ -96,6 +98,10 @@ class ReferenceSchedule:
         self._probe_sizes: dict[str, int] = {}
         self._policy = TrainingPolicy()
         self._has_pay_rules = False
+        # By member_id: the recorded lengths of the rules in force, and of the latest ones.
+        self._paid_lengths: dict[str, int] = {}
+        self._latest_lengths: dict[str, int] = {}
+        self._sequence_length = 0
         self._model_index = 0
         # The step that began the latest model change.
         self._model_step = 0
@@ -259,11 +265,16 @@ class ReferenceSchedule:
         if isinstance(event.change, events.CooperativeCreated | events.ModelChanged):
             self._floor_sample_count = get_min_sample_count(event.change.manifest.model)
             self._is_language_model = adapts_language_model(event.change.manifest.model)
+            self._sequence_length = event.change.manifest.model.sequence_length
         match event.change:
             case events.CooperativeCreated(policy=policy) | events.PolicyChanged(policy):
                 self._policy = policy
+            case events.PayRulesScheduled(rules=pay_rules, cleared_member_ids=cleared_ids):
+                kept = self._latest_lengths.keys() - cleared_ids if isinstance(cleared_ids, tuple) else ()
+                self._latest_lengths = {key: self._latest_lengths[key] for key in kept}
+                self._latest_lengths |= pay_rules.mean_token_counts or {}
             case events.PayRulesAdopted():
-                self._has_pay_rules = True
+                self._has_pay_rules, self._paid_lengths = True, self._latest_lengths
             case events.SkillRegistered(name, _, sample_count, labels=labels):
                 self._probe_sizes[name] = 2 * sample_count if labels else sample_count
             case events.MemberAdmitted(member_id):
@@ -296,6 +307,7 @@ class ReferenceSchedule:
                         self._model_index,
                     )
                 node.sample_count, node.dataset_digest = sample_count, dataset_digest
+                node.mean_token_count = event.change.mean_token_count
                 if source_digest:
                     node.source = source_digest, node.digest_sequence
                 if sample_count:
@@ -351,7 +363,24 @@ class ReferenceSchedule:
             self._has_pay_rules,
             self._floor_sample_count,
             self._is_language_model,
+            self._list_length_ratios(),
         )
+
+    def _list_length_ratios(self) -> list[Fraction]:
+        lengths = dict.fromkeys(self._members, 0)
+        for member_id, member in self._members.items():
+            nodes = [node for node in member.nodes.values() if node.is_usable and node.mean_token_count]
+            if member.is_enrolled and (sample_count := sum(node.sample_count for node in nodes)):
+                token_count = sum(node.sample_count * node.mean_token_count for node in nodes)
+                lengths[member_id] = min(token_count // sample_count, 2 * self._sequence_length)
+        if not (ranking := sorted(filter(None, lengths.values()))):
+            return []
+        for member_id, member in self._members.items():
+            if member_id in self._paid_lengths:
+                lengths[member_id] = 0
+            elif member.sample_limit is not None:
+                lengths[member_id] = min(lengths[member_id], self._latest_lengths.get(member_id, 0))
+        return [Fraction(length, ranking[(len(ranking) - 1) // 2]) for length in lengths.values()]
 
 
 def replay_schedule(records: Iterable[StepRecord], preloaded_step_count: int = 0) -> Iterator[Violation]:
