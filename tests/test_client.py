@@ -12,6 +12,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.api.app import OPERATIONS
 from guildhall.api.dispatch import BULK_DEADLINE_SECONDS
 from guildhall.client import Client
@@ -213,7 +214,8 @@ def test_exactly_the_bulk_requests_outlast_the_servers_bulk_deadline(monkeypatch
             with contextlib.suppress(UnavailableError):
                 # 2027-01 is a valid month, identifier and path segment.
                 parameters = inspect.signature(method).parameters
-                method(*(other_arguments.get(each, "2027-01") for each in parameters))
+                arguments = other_arguments | ({"rules": PayRules()} if name == "schedule_pay_rules" else {})
+                method(*(arguments.get(each, "2027-01") for each in parameters))
     bulk_routes = {
         (operation.method, operation.path)
         for operation in OPERATIONS
