@@ -1,14 +1,14 @@
 """A step closes without nodes that have stopped, and waits for those that are only queued or busy."""
 
 import math
-from itertools import pairwise
+from itertools import cycle, pairwise
 
 import numpy as np
 import pytest
 
 from guildhall.accounting.entries import Reason, decode_entries
 from guildhall.scheduling.deadlines import StepCloser, compute_grace_fraction
-from guildhall.scheduling.durations import DurationEstimate, Visits
+from guildhall.scheduling.durations import MAX_OVERRUN_SHARE, DurationEstimate, Visits
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.wire.agent_messages import Pong
@@ -253,8 +253,8 @@ def test_first_step_admits_a_long_transfer_but_no_longer_round_trip(ping_seconds
     assert finish_step(worker) == expected_reason
 
 
-@pytest.mark.parametrize(("protected_member_count", "expected_count"), [(0, 10), (6, 8)])
-def test_simulated_step_closes_without_a_paused_node(protected_member_count, expected_count):
+@pytest.mark.parametrize("protected_member_count", [0, 6])
+def test_simulated_step_closes_without_a_paused_node(protected_member_count):
     """The simulator lets a step of five members close early. A timeout would take more than a second."""
     shape = ClusterShape(
         member_count=6,
@@ -277,8 +277,7 @@ def test_simulated_step_closes_without_a_paused_node(protected_member_count, exp
     entries = [decode_entries(record.entries) for record in records]
     assert [each["reason"][0] for each in entries].count(Reason.LATE) == 1
     assert not any(each["reason"][1:].any() for each in entries)
-    # A larger protected visit would raise the noise floor here.
-    assert entries[-1]["sample_count"].tolist() == [expected_count, 8, 8, 8, 8, 8]
+    assert entries[-1]["sample_count"].tolist() == [10, 8, 8, 8, 8, 8]
 
 
 def test_node_beyond_the_longest_round_trip_delays_only_the_first_step():
@@ -289,3 +288,39 @@ def test_node_beyond_the_longest_round_trip_delays_only_the_first_step():
     assert finish_step(worker) == Reason.NONE
     start_step(worker, LINKS[:1], **fields)
     assert finish_step(worker) == Reason.UNRESPONSIVE
+
+
+def list_visit_times(durations, has_transfer):
+    """Run steps of 0.5 s with three near members. durations has the first member's transits, in a cycle."""
+    estimate, indexes, ones = DurationEstimate(), np.arange(4), np.ones(4, np.int64)
+    estimate.add_members(4)
+    now, visit_times, transits = 0.0, [], cycle(durations)
+    while now < 2000:
+        is_visited = ~estimate.find_slow_members(now)
+        estimate.record_plan(is_visited, now)
+        round_trips = np.array([next(transits) if is_visited[0] else 0, 0.01, 0.01, 0.01])
+        columns = indexes, 0 * ones, ones, ones, round_trips + 0.02, round_trips
+        visit_times += [(now, round_trips[0])] * int(is_visited[0])
+        step_seconds = 0.5 + round_trips[0]
+        visits = Visits(*(each[is_visited] for each in columns), has_transfer=has_transfer)
+        estimate.record_step(visits, step_seconds)
+        now += step_seconds
+    return visit_times
+
+
+@pytest.mark.parametrize("durations", [[3], [7], [28], [7, 0.01], [28] + [0.01] * 5, [3, 9, 0.01]])
+def test_long_transfers_take_a_bounded_share_of_the_time_in_any_pattern(durations):
+    long_seconds = sum(
+        seconds for _, seconds in list_visit_times(durations, has_transfer=True) if seconds > 2
+    )
+    assert 0.5 * MAX_OVERRUN_SHARE < long_seconds / 2000 < 1.2 * MAX_OVERRUN_SHARE
+
+
+@pytest.mark.parametrize(
+    ("durations", "has_transfer"), [([5, 5] + [1.2] * 100, True), ([20] + [1.2] * 200, True), ([3.8], False)]
+)
+def test_occasional_whole_model_or_distance_alone_postpones_no_visit(durations, has_transfer):
+    visits = list_visit_times(durations, has_transfer)
+    assert all(
+        later[0] - earlier[0] == pytest.approx(earlier[1] + 0.5) for earlier, later in pairwise(visits)
+    )

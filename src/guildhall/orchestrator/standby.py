@@ -23,6 +23,7 @@ _VISIT_DTYPE = np.dtype(
         ("node_indexes", "<i4"),
         ("has_update", "?"),
         ("has_near_ping", "?"),
+        ("has_transfer", "?"),
     ]
 )
 _MEMORY_DTYPES = {"u": np.int64, "i": np.int64, "f": np.float64, "b": np.bool_}

@@ -180,6 +180,7 @@ class PendingStep:
         visit_seconds = np.array([seconds for update in updates for seconds in update.visit_seconds])
         round_trips = np.array([seconds for update in updates for seconds in update.round_trip_seconds])
         near_indexes = [index for update in updates for index in update.near_node_indexes]
+        transfer_indexes = [index for update in updates for index in update.transfer_node_indexes]
         rows = np.flatnonzero(visit_seconds)
         member_indexes = entries["member_index"][rows].astype(np.int64)
         return Visits(
@@ -193,6 +194,7 @@ class PendingStep:
             node_indexes=entries["node_index"][rows].astype(np.int64),
             has_update=(entries["is_protected"][rows] == 0) | (entries["status"][rows] == Status.APPLIED),
             has_near_ping=np.isin(entries["node_index"][rows], near_indexes),
+            has_transfer=np.isin(entries["node_index"][rows], transfer_indexes),
             pong_delay_seconds=max(update.pong_delay_seconds for update in updates),
         )
 

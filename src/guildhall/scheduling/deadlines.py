@@ -60,9 +60,11 @@ MAX_RECOVERY_SECONDS = 1.0
 REQUEST_PING_INTERVAL_SECONDS = 0.25
 # A ping may wait for the transfer of a request, and its answer for that of a reply.
 SILENCE_ROUND_TRIP_COUNT = 2
-# A request may take this multiple of its member's ReplyDuration. That can extend a visit beyond
-# max_deadline_seconds by at most this multiple of it, which keeps a step within the leader's stall timeout.
+# A request may take this multiple of its member's ReplyDuration.
 REPLY_DURATION_FACTOR = 1.5
+# A visit whose transfer progresses may take this multiple. The whole model is as large as five deltas.
+TRANSFER_DURATION_FACTOR = 5.0
+# Both extend max_deadline_seconds by at most this multiple of it, to stay within the leader's stall timeout.
 MAX_EXTENSION_FACTOR = 2.0
 
 
@@ -213,8 +215,11 @@ class TimerSettings:
         limit_seconds = timeout_seconds + MAX_EXTENSION_FACTOR * self._max_deadline_seconds
         # No step waits longer for a member that would miss the limit too.
         extended_busy_seconds, extended_transfer_seconds = (
-            min(REPLY_DURATION_FACTOR * seconds, limit_seconds) if seconds < limit_seconds else 0.0
-            for seconds in reply_duration
+            min(factor * seconds, limit_seconds) if seconds < limit_seconds else 0.0
+            for factor, seconds in (
+                (REPLY_DURATION_FACTOR, reply_duration.busy_seconds),
+                (TRANSFER_DURATION_FACTOR, reply_duration.transfer_seconds),
+            )
         )
         max_visit_seconds = max(timeout_seconds, extended_busy_seconds, extended_transfer_seconds)
         timeout_seconds = max(timeout_seconds, extended_busy_seconds)

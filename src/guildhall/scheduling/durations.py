@@ -51,6 +51,10 @@ MAX_ROUND_TRIP_SECONDS = 2.0
 MAX_ALLOWANCE_COUNT = 3.0
 # A member with slow nodes is visited so rarely that its overruns take this fraction of the time.
 MAX_OVERRUN_SHARE = 0.15
+# A long transfer postpones its member's next visit if the earlier ones' debt is this fraction of its wait.
+MIN_CHARGED_DEBT_FRACTION = 0.5
+# A smaller debt postpones nothing, because a new epoch or worker can send the whole model twice in a row.
+FREE_DEBT_SECONDS = 10.0
 # The silence timeout is this multiple of the typical visit, and of the longest delay of a pong. Such a delay
 # is forgotten over about DELAY_MEMORY_STEP_COUNT steps.
 SILENCE_FACTOR = 4
@@ -80,6 +84,8 @@ class Visits(NamedTuple):
     # False for a visit that a protected node has vetoed, whose reply is therefore small.
     has_update: NDArray[np.bool_] | bool = True
     has_near_ping: NDArray[np.bool_] | bool = False
+    # Whether a transfer was slow enough to report its progress.
+    has_transfer: NDArray[np.bool_] | bool = False
     # The longest of all workers.
     pong_delay_seconds: float = 0.0
 
@@ -136,6 +142,10 @@ class DurationEstimate:
         # That of the node of its latest visit; see NodeRoundTrips.
         self._wait_budgets = np.zeros(0)
         self._visit_times = np.zeros(0)
+        # The waits for its long transfers that exceed MAX_OVERRUN_SHARE of the time since, and the part of
+        # them for which it is not visited.
+        self._transfer_debts = np.zeros(0)
+        self._charged_debts = np.zeros(0)
         # Without the round trip, and for a visit of period 1.
         self._work_seconds = np.zeros(0)
         self._typical_work_seconds = 0.0
@@ -179,8 +189,14 @@ class DurationEstimate:
                 setattr(self, name, np.concatenate([array, padding]))
 
     def estimate_round_trip_seconds(self) -> Floats:
-        """Infinity stands for an unknown round trip, which includes one beyond MAX_ROUND_TRIP_SECONDS."""
-        seconds = self.round_trip_seconds
+        """Infinity stands for an unknown round trip, which includes one beyond MAX_ROUND_TRIP_SECONDS.
+
+        These are for the timers, which follow a longer route after fewer visits than the periods do.
+        """
+        steady_seconds = self._round_trip_history[:, -MIN_VISIT_COUNT:].min(axis=1)
+        seconds = np.maximum(
+            self.round_trip_seconds, steady_seconds * (steady_seconds < MAX_ROUND_TRIP_SECONDS)
+        )
         return np.where((seconds > 0) & (seconds < MAX_ROUND_TRIP_SECONDS), seconds, np.inf)
 
     def estimate_distances(self, periods: Integers) -> Floats:
@@ -196,7 +212,8 @@ class DurationEstimate:
 
     def find_slow_members(self, now: float) -> NDArray[np.bool_]:
         """Return which members must not be visited yet, because of their overruns."""
-        return now < self._visit_times + self.overrun_seconds / MAX_OVERRUN_SHARE
+        seconds = np.maximum(self.overrun_seconds, self._charged_debts)
+        return now < self._visit_times + seconds / MAX_OVERRUN_SHARE
 
     def record_plan(self, is_visited: NDArray[np.bool_], now: float) -> None:
         self._visit_times[is_visited] = now
@@ -209,6 +226,7 @@ class DurationEstimate:
     def record_step(self, visits: Visits, step_seconds: float | None) -> None:
         """step_seconds is the time since the previous step had all of its entries, if that is known."""
         indexes = visits.member_indexes
+        self._transfer_debts = (self._transfer_debts - MAX_OVERRUN_SHARE * (step_seconds or 0)).clip(0)
         if not len(indexes):
             return
         is_measured = visits.round_trip_seconds > 0
@@ -256,10 +274,32 @@ class DurationEstimate:
             _record_excess(self._overrun_history, indexes, overruns, MIN_VISIT_COUNT),
             _record_excess(self._spike_history, indexes, spikes, MIN_SPIKE_COUNT),
         )
+        waits = self._record_long_transfers(visits)
         if step_seconds is not None:
-            longest_seconds = float(np.max(round_trips + self.overrun_seconds[indexes]))
+            longest_seconds = float(np.maximum(round_trips + self.overrun_seconds[indexes], waits).max())
             own_seconds = min(step_seconds, (step_seconds - longest_seconds) / (1 - HIDDEN_SHARE))
             self._step_durations.append(max(own_seconds, self.typical_visit_seconds))
+
+    def _record_long_transfers(self, visits: Visits) -> Floats:
+        """Return the wait for each visit whose transfers take longer than any distance, or else 0.
+
+        The first such visit costs its member nothing. It may have fetched the whole model, which the next one
+        then does not need, unless it is postponed.
+        """
+        indexes, typical_seconds = visits.member_indexes, self.typical_visit_seconds
+        max_seconds = MAX_ROUND_TRIP_SECONDS + ALLOWANCE_FACTOR * typical_seconds + ALLOWANCE_MARGIN_SECONDS
+        is_long = (visits.round_trip_seconds > max_seconds) & visits.has_transfer
+        waits = (visits.visit_seconds - typical_seconds).clip(0) * is_long
+        previous_debts = self._transfer_debts[indexes]
+        self._transfer_debts[indexes] += (1 - MAX_OVERRUN_SHARE) * waits
+        debts = previous_debts + waits
+        # A visit that was planned before the charge does not end it.
+        remaining_debts = np.minimum(self._charged_debts[indexes], debts)
+        is_charged = (
+            is_long & (previous_debts > waits * MIN_CHARGED_DEBT_FRACTION) & (debts > FREE_DEBT_SECONDS)
+        )
+        self._charged_debts[indexes] = np.where(is_charged, debts, remaining_debts * ~is_long)
+        return np.asarray(waits)
 
     def _record_typical_visit(
         self, visits: Visits, work_seconds: Floats, is_measured: NDArray[np.bool_]

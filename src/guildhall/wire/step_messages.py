@@ -257,6 +257,8 @@ class ShardUpdate(Message, frozen=True):
     pong_delay_seconds: float = 0.0
     # The visited nodes that have answered a ping within NEAR_PING_SECONDS in that time.
     near_node_indexes: tuple[int, ...] = ()
+    # The visited nodes that have completed a slow transfer in that time.
+    transfer_node_indexes: tuple[int, ...] = ()
     # The indexes of the tasks of which an applied update has samples, or may have if it is protected.
     supplied_tasks: tuple[int, ...] = ()
 

@@ -307,6 +307,11 @@ class EpochTrainer:
                 for each in decisions
                 if (attempt := each.attempt) and attempt.session.near_pong_time > previous_time
             ),
+            transfer_node_indexes=tuple(
+                attempt.node.index
+                for each in decisions
+                if (attempt := each.attempt) and attempt.session.transfer_end_time > previous_time
+            ),
         )
         self._send_to_leader(message)
 
