@@ -1,8 +1,16 @@
 """Authentication of bearer tokens and authorization by role. No I/O."""
 
-from guildhall.accounting.control.events import Change, TokenIssued, TokenRole
+from guildhall.accounting.control.events import (
+    Change,
+    MemberKeysChanged,
+    ProfileConfirmed,
+    ProfileEdited,
+    TokenIssued,
+    TokenRole,
+)
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.control.tokens import get_expiry_time, hash_token, is_expired
+from guildhall.accounting.profiles import list_relaxed_rules
 from guildhall.errors import PermissionDeniedError
 from guildhall.ledger.control.restrictions import is_veto
 from guildhall.schemas.operations import Traits
@@ -38,10 +46,31 @@ def check_operation_expiry(caller: TokenIssued, traits: Traits) -> None:
 
 
 def authorize_change(control: ControlState, token_sha256: str, change: Change) -> None:
-    """Raise AuthenticationError unless the token may append change directly after control."""
+    """Raise PermissionDeniedError unless the token may append change directly after control."""
     caller = get_unrevoked_token(control, token_sha256)
     if is_expired(caller) and not is_veto(control, change):
         raise _create_expiry_error(caller)
+    _authorize_keyless_change(control, caller, change)
+
+
+def _authorize_keyless_change(control: ControlState, caller: TokenIssued, change: Change) -> None:
+    """The operator can issue a token for any member, so only the token that made a rule stands for a key."""
+    if not isinstance(change, ProfileEdited | ProfileConfirmed | MemberKeysChanged):
+        return
+    member = control.get_member(change.member_id)
+    if member.signed_profile or not member.profile.rules or (caller.origin or "") == member.rule_origin:
+        return
+    if isinstance(change, ProfileEdited) and not list_relaxed_rules(member.profile.rules, change.rules):
+        return
+    # As after the replacement of lost keys, no node then follows the new ones until it is enrolled again.
+    has_nodes = any(node.certificate_serials for node in member.nodes.values())
+    if isinstance(change, MemberKeysChanged) and not has_nodes:
+        return
+    raise PermissionDeniedError(
+        f"member_id={member.member_id!r} has no keys, so only the token that made all of its rules, or one "
+        "that descends from it, can relax or confirm them or create keys. Without that token, revoke the "
+        "member's nodes, run `guildhall key create`, and restore the nodes; see docs/keys.md"
+    )
 
 
 def _create_expiry_error(token: TokenIssued) -> AuthenticationError:

@@ -6,13 +6,19 @@ from guildhall.accounting.control.member_keys import verify_signatures
 from guildhall.client import Client
 from guildhall.client.key_files import create_recovery_key, find_signing_key, read_recovery_key, write_key
 from guildhall.client.signing import sign_context
-from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, UnavailableError
+from guildhall.errors import (
+    ConflictError,
+    GuildhallError,
+    InvalidInputError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from guildhall.schemas import SigningContext
 
 
 def describe_missing_keys(member_id: str) -> str:
     return (
-        f"Warning: {member_id} has no keys, so the operator can remove its rules. "
+        f"Warning: {member_id} has no keys, so whoever has a copy of its token can remove its rules. "
         "The member creates them with: guildhall key create"
     )
 
@@ -39,6 +45,10 @@ def create_keys(client: Client, context: SigningContext, replace_lost: bool = Fa
         paths = [write_key(directories[0], key), recovery_path]
     try:
         client.register_keys(terms.member_id, sign_context(key, context, "keys"), context.recovery_key)
+    except PermissionDeniedError:
+        for path in paths:
+            path.unlink()
+        raise
     except ConflictError:
         # Keys that lost against others could otherwise be registered after a restore.
         if client.get_signing_context(terms.member_id).recovery_key not in (

@@ -84,6 +84,8 @@ class ProfileEdited(BaseChange, frozen=True):
     rules: Rules
     # Required if the member has keys and rules relaxes its profile.
     signed_profile: SignedProfile | UnsetType = UNSET
+    # That of the editor's token, if the member has no keys.
+    token_origin: str | UnsetType = UNSET
 
 
 class MemberKeysChanged(BaseChange, frozen=True):
@@ -151,6 +153,9 @@ class TokenIssued(BaseChange, frozen=True):
     member_id: Identifier | None = None
     # Unix time. A token that a release before 0.3.0 issued has none, and does not expire.
     expiry_timestamp: int | UnsetType = UNSET
+    # Identifies the operator's request from which a member's token descends. UNSET for the descendants of
+    # the cooperative's first tokens, and of those that a release before 0.6.0 issued.
+    origin: str | UnsetType = UNSET
 
 
 class TokenRevoked(BaseChange, frozen=True):

@@ -56,6 +56,8 @@ MAX_SKILLS_PER_MEMBER = 32
 MAX_PROBE_SAMPLES_PER_PROFILE = 8192
 # Filling a DatasetIndex takes about as long as this many lookups that list every member.
 UNINDEXED_LOOKUP_COUNT = 5
+# No token has this origin.
+MIXED_ORIGIN = "mixed"
 
 
 class Member(Struct, frozen=True, array_like=True):
@@ -73,6 +75,8 @@ class Member(Struct, frozen=True, array_like=True):
     needs_confirmation: bool = False
     # The latest one, with the member's keys; None until it has keys. profile is at least as strict.
     signed_profile: SignedProfile | None = None
+    # Without keys: the origin of the tokens that have made its rules, or MIXED_ORIGIN. Empty for UNSET.
+    rule_origin: str = ""
 
     @property
     def withholding_reason(self) -> Reason | None:
@@ -569,7 +573,12 @@ def _edit_profile(state: ControlState, change: events.ProfileEdited, effective_s
             f"member_id={member.member_id!r}; use `guildhall profile apply`. Adding rules beside the "
             "existing ones needs no key, unless they are projected; an edit with adds_only=true does that"
         )
-    member = replace(member, profile=Profile(change.version, change.rules, effective_step))
+    origin = change.token_origin or ""
+    if member.profile.rules and origin != member.rule_origin and not member.signed_profile:
+        origin = MIXED_ORIGIN
+    member = replace(
+        member, profile=Profile(change.version, change.rules, effective_step), rule_origin=origin
+    )
     return _replace_member(state, _accept_signature(state, member, change.signed_profile, "edit"))
 
 

@@ -36,11 +36,15 @@ async def edit_profile(
     if receipt := await _find_receipt(context, member_id, body):
         return receipt
     control = context.view.control
-    rules = _select_rules(control, member_id, control.get_member(member_id).profile.rules, body)
+    member = control.get_member(member_id)
+    rules = _select_rules(control, member_id, member.profile.rules, body)
+    origin = UNSET if member.signed_profile else context.caller.origin
     version = body.base_version + 1
     try:
         require_rule_count(rules)
-        event = await context.append_change(ProfileEdited(member_id, version, rules, body.signed_profile))
+        event = await context.append_change(
+            ProfileEdited(member_id, version, rules, body.signed_profile, origin)
+        )
     except ConflictError:
         # The conflicting edit can be a concurrent duplicate of this request.
         await context.refresh_view()

@@ -3,6 +3,7 @@
 from typing import Annotated
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from guildhall import schemas
 from guildhall.accounting.control.events import TokenIssued, TokenRevoked
@@ -17,6 +18,8 @@ group = OperationGroup("tokens")
 
 # Bounds the control state. Counts the unrevoked tokens with the same role and member.
 MAX_TOKEN_COUNT = 128
+# In hexadecimal digits. The server draws each token, so nobody can choose an origin.
+ORIGIN_LENGTH = 16
 
 
 @group.add_operation("GET", "/v1/identity", ALL_ROLES)
@@ -42,6 +45,10 @@ async def issue_token(context: RequestContext, body: schemas.TokenRequest) -> sc
     secret = create_token()
     token = create_token_change(secret, body.role, body.member_id, body.validity_days)
     _require_management(context.caller, token)
+    if token.member_id is not None:
+        is_operator = context.caller.role == "operator"
+        origin = token.token_sha256[:ORIGIN_LENGTH] if is_operator else context.caller.origin
+        token = replace(token, origin=origin)
     await context.append_change(token, lambda control: _check_token_limit(control, token))
     return schemas.IssuedToken(
         token.token_sha256, token.role, token.member_id, get_expiry_time(token), token=secret

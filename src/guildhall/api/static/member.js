@@ -28,7 +28,7 @@ export async function loadMemberStatus({ selection }) {
   const size = ` ${formatCount(nodes.length, "node")}, ${formatCount(member.sample_count, "sample")}`;
   const status = createNote(badges.length ? badges : createBadge("success", "enrolled"), size);
   if (member.recovery_key !== null || !member.is_enrolled) return status;
-  const advice = " The operator can remove this member's rules until the member runs `guildhall key create`.";
+  const advice = " Whoever has a copy of this member's token can remove its rules until the member runs `guildhall key create`.";
   return [status, createNote(createBadge("warning", "no keys"), formatCommands(advice))];
 }
 
