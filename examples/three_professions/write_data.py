@@ -2,7 +2,6 @@
 
 import json
 import random
-import textwrap
 import tomllib
 from pathlib import Path
 from xml.sax.saxutils import escape
@@ -91,7 +90,7 @@ def format_table(pairs: list[Pair], delimiter: str = "\t") -> str:
 
 
 def format_book(records: list[str]) -> str:
-    return "".join(textwrap.fill(record, 60) + "\n\n" for record in records)
+    return "".join(record + "\n" for record in records)
 
 
 def write_data(directory: Path) -> None:

@@ -19,7 +19,7 @@ SPEC = replace(MASKED_SPEC, tasks=MASKED_SPEC.tasks[:2])
 FILES = {
     "default.csv": "text,label\nlabelled,positive\nnot yet labelled,\n",
     "explicit.csv": "text,task,label\nwithout a task,,\n",
-    "prose.txt": "plain text\n",
+    "task=text/prose.txt": "plain text\n",
 }
 JSON_FILES = {
     "default.jsonl": '{"text": "labelled", "label": "positive"}\n{"text": "its null label is omitted"}\n',
@@ -29,6 +29,7 @@ JSON_FILES = {
 
 def create_config(directory, names):
     for name in names:
+        (directory / name).parent.mkdir(exist_ok=True)
         (directory / name).write_text((FILES | JSON_FILES)[name])
     source = FileSource(paths=tuple(directory / name for name in names))
     return SimpleNamespace(name="node", model=SPEC, data=source, data_directory=directory / "index")
@@ -38,10 +39,10 @@ def create_config(directory, names):
     ("names", "excluded_tasks", "expected_count"),
     [
         (FILES, (), 4),
-        (FILES, (0,), 2),
+        (FILES, (0,), 1),
         (["default.csv"], (0,), 0),
         (JSON_FILES, (), 3),
-        (JSON_FILES, (0,), 1),
+        (JSON_FILES, (0,), 0),
     ],
 )
 def test_excluded_default_task_includes_its_rows_with_a_blank_label(
@@ -69,7 +70,7 @@ def test_verification_reads_the_rows_that_the_agent_used(tmp_path, excluded_coun
     entry = Mock(path=[Mock(node_id="node", sample_start=0, sample_count=4, excluded_count=excluded_count)])
     state = Mock(step=Mock(epoch=0, format_version=3), inputs=Mock(member=member))
     assert len(recomputer.read_visit(entry, state, [ExcludeTask("sentiment")])) == 4 - excluded_count
-    assert len(recomputer.read_visit(entry, state, [ExcludeTask("sentiment")], is_draft=True)) == 2
+    assert len(recomputer.read_visit(entry, state, [ExcludeTask("sentiment")], is_draft=True)) == 1
 
 
 def test_preview_reads_the_rows_that_its_draft_would_keep(monkeypatch):

@@ -154,7 +154,7 @@ def test_sample_count_equals_the_number_of_samples(text):
 def test_literal_quotes_are_kept_in_tsv_and_refused_where_they_join_csv_rows(tmp_path, template):
     texts = ['"Big', "ok", '27"', '"Fine" she said', '"']
     header = template.format("text").replace("stars,1", "task,label")
-    content = "\n".join([header, *map(template.format, texts)])
+    content = "\n".join([header, *map(template.format, texts), ""])
     (tmp_path / "rows.csv").write_text(content)
     (tmp_path / "rows.tsv").write_text(content.replace(",", "\t"))
 

@@ -378,17 +378,17 @@ def test_row_that_is_being_appended_is_used_only_when_complete(tmp_path, start, 
 
 def test_continuation_of_an_indexed_last_line_replaces_its_row(tmp_path):
     path = tmp_path / "log.csv"
-    path.write_bytes(b"task,label,text\nstars,1,rev")
+    path.write_bytes(b"task,label,text,note\nstars,1,review 0,no")
     assert open_files(path).sample_count == 1
-    append_bytes(path, b"iew 0\n")
-    assert_samples(open_files(path), EXAMPLES[:1])
+    append_bytes(path, b"te,shifted\nstars,2,review 1,\n")
+    assert_samples(open_files(path), EXAMPLES[1:2])
 
 
 @pytest.mark.parametrize("suffix", [".gz", ".zst", ".lz4"])
 @pytest.mark.parametrize("is_within_row", [False, True])
 def test_compressed_stream_that_continues_an_indexed_row_replaces_it(tmp_path, suffix, is_within_row):
-    content = b"task,label,text\nstars,1,review 0\nstars,2,review 1\n"
-    offset = content.index(b" 0" if is_within_row else b"\nstars,2")
+    content = b"task,label,text,note\nstars,1,review 0,a note\nstars,2,review 1,\n"
+    offset = content.index(b" note" if is_within_row else b"\nstars,2")
     first, second = (
         pyarrow.compress(part, formats.CODECS[suffix], asbytes=True)
         for part in (content[:offset], content[offset:])

@@ -7,7 +7,6 @@ import io
 import json
 import os
 import random
-import textwrap
 
 import numpy as np
 import pyarrow.ipc
@@ -50,7 +49,7 @@ TRANSLATIONS = [Example(first, "memory", text_pair=second) for first, second in 
 JUDGEMENTS = [Example(first, "entailment", "yes", second) for first, second in PAIRS]
 SCORES = [Example(first, "quality", text_pair=second, score=3.5) for first, second in PAIRS]
 SENTENCES = [
-    "The parish kept a register of every baptism, marriage and burial from the year 1538 on.",
+    "The parish kept a register of every baptism, marriage and burial from the year 1538 on",
     "Index",
 ]
 
@@ -122,13 +121,13 @@ FILES = {
         format_table([("tokens", "ner_tags"), *(map(np.array, row) for row in TOKEN_ROWS)]),
         ENTITIES,
     ),
-    "doccano.jsonl": (
+    "answer=accept/doccano.jsonl": (
         format_json_lines(
             {"text": each.text, "label": each.spans, "Comments": ["secret"]} for each in ENTITIES
         ),
         ENTITIES,
     ),
-    "doccano_relations.jsonl": (
+    "answer=accept/doccano_relations.jsonl": (
         format_json_lines(
             {
                 "text": each.text,
@@ -158,7 +157,7 @@ FILES = {
         format_table([("id", "text", "label"), (1, ENTITIES[0].text, json.dumps(list_regions(ENTITIES[0])))]),
         ENTITIES[:1],
     ),
-    "doccano_labels.csv": (
+    "answer=accept/doccano_labels.csv": (
         format_table([("text", "labels"), *((each.text, list(each.spans)) for each in ENTITIES)]),
         ENTITIES,
     ),
@@ -214,8 +213,8 @@ FILES = {
         format_json_lines({"translation": {"en": a, "de": b}} for a, b in PAIRS),
         TRANSLATIONS,
     ),
-    "wrapped.txt": (
-        "".join(textwrap.fill(each, 50) + "\n\n" for each in SENTENCES),
+    "lines.txt": (
+        "".join(each + "\n" for each in SENTENCES),
         [Example(each, "archive") for each in SENTENCES],
     ),
 }
@@ -257,7 +256,7 @@ def test_file_gives_its_examples_with_any_line_break_and_in_an_index(tmp_path, n
         write_file(tmp_path / name, content),
         write_file(
             tmp_path / f"{name}.gz",
-            gzip.compress((content if examples is ENTITIES else content.rstrip()).encode()),
+            gzip.compress(content.encode()),
         ),
         write_file((tmp_path / name).with_stem("windows"), "\ufeff" + content.replace("\n", "\r\n")),
         write_file((tmp_path / name).with_stem("macintosh"), content.replace("\n", "\r")),
@@ -285,7 +284,8 @@ def test_tags_and_labels_have_the_names_in_the_metadata(tmp_path, name):
             return
         with pyarrow.ipc.new_stream(directory / name, table.schema) as writer:
             writer.write_table(table)
-        for other_name in "state.json", "dataset_info.json", "cache-0f.arrow":
+        write_file(directory / "state.json", json.dumps({"_data_files": [{"filename": name}]}))
+        for other_name in "dataset_info.json", "cache-0f.arrow":
             write_file(directory / other_name, "secret")
 
     names = ["B-disease", "I-drug", "O", "B-drug"]
@@ -475,7 +475,7 @@ def test_truncated_file_gives_only_whole_rows(tmp_path, name):
 def test_line_of_prose_may_exceed_the_limit_of_a_row(tmp_path, monkeypatch):
     monkeypatch.setattr(formats, "MAX_ROW_BYTES", 1)
     text = " ".join(map(str, range(30_000)))
-    examples = read_examples(write_file(tmp_path / "book.txt", text), SPEC)
+    examples = read_examples(write_file(tmp_path / "book.txt", text + "\n"), SPEC)
     assert len(examples) > 1
     assert " ".join(example.text for example in examples) == text
 
@@ -583,6 +583,8 @@ def test_duplicates_have_the_same_texts_and_targets(tmp_path):
         "rows of task='codes': 3",
         "rows of task='entailment': 3",
         "rows of task='memory': 4",
+        "rows that any exclude_task rule omits, unless they name a task or their directory is named "
+        "task=NAME: 4",
         "duplicate samples left out: 4",
         "pairs left out because they exceed sequence_length=16: 1",
         "passages with an entity that cuts a word and so does not train: 1",
@@ -616,12 +618,14 @@ def test_exclusion_omits_rows_until_they_name_their_task(tmp_path, caplog, name,
     [
         ("unknown.csv", "text,category\nMy parcel,delivery\n", 0),
         ("columns.txt", "My parcel\tdelivery\n", 0),
-        ("named.csv", "text,task,category\nMy parcel,,delivery\n", 1),
-        ("single.csv", "text\nMy parcel\n", 1),
-        ("plain.txt", "My parcel\n", 1),
+        ("blank.csv", "text,task,category\nMy parcel,,delivery\n", 0),
+        ("named.csv", "text,task,category\nMy parcel,words,delivery\n", 1),
+        ("single.csv", "text\nMy parcel\n", 0),
+        ("plain.txt", "My parcel\n", 0),
+        ("task=words/plain.txt", "My parcel\n", 1),
     ],
 )
-def test_exclusion_omits_masked_token_rows_with_other_columns(tmp_path, name, content, kept_count):
+def test_exclusion_omits_masked_token_rows_that_name_no_task(tmp_path, name, content, kept_count):
     spec = replace(TEXT_SPEC, tasks=(*TEXT_SPEC.tasks, Task("words", kind="masked-token")))
     dataset = open_files(write_file(tmp_path / name, content), spec=spec)
     assert len(dataset.read_batch(np.arange(1), excluded_tasks=[0])) == kept_count

@@ -5,7 +5,13 @@ from msgspec.structs import replace
 
 from guildhall.config import FileSource
 from guildhall.data.sources import DatasetChangedError, open_dataset
-from guildhall.member.node_data import find_recorded_dataset, index_current_files, open_catalog
+from guildhall.member.node_data import (
+    estimate_mean_token_count,
+    find_recorded_dataset,
+    index_current_files,
+    open_catalog,
+    open_readable_catalog,
+)
 from tests.data.test_file_dataset import (
     EXAMPLES,
     FIRST_INDEX,
@@ -72,3 +78,9 @@ def test_row_order_is_found_in_a_copy_of_the_files_and_index(config, tmp_path, i
     assert_samples(find_recorded_dataset(config, 300, digest), EXAMPLES[:300])
     write_examples(data_copy / "b.jsonl.gz", EXAMPLES[101:200])
     assert find_recorded_dataset(config, 300, digest) is None
+
+
+def test_rows_and_tokens_are_counted_before_the_agent_has_started(config):
+    catalog = open_readable_catalog(config)
+    assert (catalog.sample_count, estimate_mean_token_count(catalog)) == (200, 2)
+    assert open_catalog(config).sample_count == 0

@@ -106,13 +106,18 @@ def show_data(
     """Show how far a node's files are indexed, and how they are used. Needs no connection."""
     config = load_config(config_file, AgentConfig)
     from guildhall.data.index import report
-    from guildhall.member.node_data import estimate_mean_token_count, open_catalog, stream_left_out_rows
+    from guildhall.data.index.indexer import choose_process_count
+    from guildhall.member.node_data import (
+        estimate_mean_token_count,
+        open_readable_catalog,
+        stream_left_out_rows,
+    )
 
     if list_left_out:
         for line in stream_left_out_rows(config):
             print(replace_invalid_bytes(line))
         return
-    catalog = open_catalog(config)
+    catalog = open_readable_catalog(config, choose_process_count())
     print(
         report.describe_progress(catalog),
         report.describe_usage(catalog),

@@ -1,30 +1,111 @@
 """Applies what a file says about its rows: rejections, class names and columns that change the meaning."""
 
 import math
+import re
 from collections.abc import Mapping, Sequence
 
-from guildhall.data.cells import has_content
-from guildhall.data.documents import RejectedRowError
-from guildhall.data.rows import OTHER_LABEL_NAMES, SECOND_TEXT_NAMES, Values
+from guildhall.data.cells import convert_to_mapping, has_content
+from guildhall.data.documents import RejectedRowError, UnlabelledExampleError
+from guildhall.data.rows import OTHER_LABEL_NAMES, SECOND_TEXT_NAMES, TOOL_NAMES, Values
 from guildhall.errors import InvalidInputError
+from guildhall.formats.indexes import FileLayout
 
 REJECTING_ANSWERS = ("reject", "ignore")
+MISSING_VALUES = ("NULL", "NA")
 _SECOND_TEXT_NAMES = frozenset(SECOND_TEXT_NAMES)
 _TARGET_NAMES = frozenset((*OTHER_LABEL_NAMES, "spans", "ner_tags"))
+# The interfaces of Prodigy in which an annotator decides on every entity, or on every label, of a text.
+_COMPLETE_VIEWS = ("ner_manual", "spans_manual", "choice", "blocks", "review", "relations")
+# Label Studio exports these in place of a text that it imported as a file.
+FILE_PREFIXES = ("/data/upload/", "/data/local-files/", "/storage-data/")
+_REFERENCE_PATTERN = re.compile(r"(?:[a-z][\w+.-]*://|/?(?:tasks|upload)/\d+/).*")
 
 
-def apply_annotations(values: Values, class_names: Mapping[str, Sequence[str]]) -> None:
-    """Replace each class index by its name. Raises InvalidInputError."""
+def merge_columns(layout: FileLayout, values: Values) -> Values:
+    """Return values with names for class indexes, and with the directory's value for each blank cell.
+
+    Raises InvalidInputError.
+    """
+    columns = dict(values)
+    for name, class_names in layout.class_names.items():
+        if name in ("label", "labels") and columns.get("tokens") != columns["text"]:
+            _require_class_indexes(name, columns.get(name), len(class_names))
+    apply_class_names(columns, layout.class_names)
+    for name, value in layout.partition_values.items():
+        if not has_content(columns.get(name)) and (value or name not in columns):
+            is_index = name in layout.class_names and value.removeprefix("-").isdecimal()
+            columns[name] = _get_class_name(name, int(value), layout.class_names[name]) if is_index else value
+    require_no_rejection(columns)
+    return columns
+
+
+def require_no_rejection(values: Values) -> None:
     # Prodigy keeps the suggested label in a row that it exports with such an answer.
     if "answer" in values and (answer := str(values["answer"]).strip().lower()) in REJECTING_ANSWERS:
         raise RejectedRowError(f"has answer={answer!r}, so its annotator did not accept it")
     if "lacks_annotation" in values:
         raise RejectedRowError("is a task of Label Studio without a submitted annotation")
+
+
+def apply_class_names(values: Values, class_names: Mapping[str, Sequence[str]]) -> None:
+    """Replace each class index by its name. Raises InvalidInputError."""
     for column_name, names in class_names.items():
         if isinstance(value := values.get(column_name), list):
             values[column_name] = [_get_class_name(column_name, each, names) for each in value]
         elif value is not None:
             values[column_name] = _get_class_name(column_name, value, names)
+
+
+def is_accepted(values: Values) -> bool:
+    return "answer" in values and str(values["answer"]).strip().lower() == "accept"
+
+
+def add_omitted_spans(values: Values) -> None:
+    """Prodigy can omit the key "spans" from a text in which its annotator found no entity."""
+    tokens = values.get("tokens")
+    has_token_objects = isinstance(tokens, list) and tokens and convert_to_mapping(tokens[0]) is not None
+    has_span_view = values.get("_view_id") in ("ner_manual", "spans_manual")
+    has_target = values.get("spans") is not None or "accept" in values or has_content(values.get("label"))
+    if is_accepted(values) and (has_token_objects or has_span_view) and not has_target:
+        values["spans"] = []
+
+
+def require_complete_list(values: Values, column_name: str) -> None:
+    """values has the target of a task whose documented column is column_name, and for which [] is valid."""
+    if has_content(view := values.get("_view_id")) and view not in _COMPLETE_VIEWS:
+        raise InvalidInputError(
+            "has a _view_id in which the annotator judges one suggestion, so its other entities or labels "
+            "are unknown; annotate it in a manual interface"
+        )
+    names = ("spans", "entities", "label", "labels") if column_name == "spans" else ("label", "labels")
+    lists = [values[name] for name in names if isinstance(values.get(name), list)]
+    if lists and not any(lists) and values.get(column_name) != [] and not is_accepted(values):
+        raise UnlabelledExampleError(
+            "has an empty list, which doccano also exports for a row that nobody has annotated; if all rows "
+            f"are annotated, name that column {column_name!r}, or move the file to a directory named "
+            "'answer=accept'"
+        )
+
+
+def require_no_annotation(values: Values) -> None:
+    """An annotator's row belongs to a task with targets, even if no reader finds one in it."""
+    if is_accepted(values) or any(has_content(values.get(name)) for name in (*TOOL_NAMES, "entities")):
+        raise UnlabelledExampleError(
+            "has the keys of an annotation, but no target that a task reads; if it is unlabelled text, name "
+            "its task in the column 'task', or in a directory named task=NAME"
+        )
+
+
+def require_no_reference(text: str, values: Values) -> None:
+    if text.startswith(FILE_PREFIXES) or ("annotation_id" in values and _REFERENCE_PATTERN.fullmatch(text)):
+        raise InvalidInputError(
+            "text is the path or URL of a file that Label Studio imported; replace it by that file's content"
+        )
+
+
+def require_present_text(layout: FileLayout, values: Values, text_pair: str = "") -> None:
+    if layout.format == "delimited" and (values["text"] in MISSING_VALUES or text_pair in MISSING_VALUES):
+        raise InvalidInputError("text is NULL or NA, which databases and R write for no value")
 
 
 def find_second_text(values: Values) -> str:
@@ -52,6 +133,20 @@ def _find_column(values: Values, names: frozenset[str]) -> str:
     if names.isdisjoint(values):
         return ""
     return next((name for name, value in values.items() if name in names and has_content(value)), "")
+
+
+def _require_class_indexes(column_name: str, value: object, class_count: int) -> None:
+    """Dataset.map keeps the class names of a column in which it replaces the indexes by flags."""
+    if (
+        not isinstance(value, list)
+        or len(value) < 2
+        or not all(isinstance(each, int | float) for each in value)
+    ):
+        return
+    if len(set(value)) < len(value) or (len(value) == class_count and {*value} <= {0, 1}):
+        raise InvalidInputError(
+            f"{column_name} may have a flag for each label instead of class indexes; list the labels' names"
+        )
 
 
 def _get_class_name(column_name: str, index: object, names: Sequence[str]) -> object:

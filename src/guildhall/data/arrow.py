@@ -6,14 +6,19 @@ from collections.abc import Iterable, Iterator
 from typing import Any, BinaryIO
 
 import pyarrow  # type: ignore[import-untyped, unused-ignore]
+import pyarrow.compute  # type: ignore[import-untyped, unused-ignore]
 import pyarrow.parquet  # type: ignore[import-untyped, unused-ignore]
 
-from guildhall.data.rows import Values, find_columns
+from guildhall.data.rows import NUL_RUN_PROBLEM, Values, find_columns
+from guildhall.data.tables import TABLE_FOOTER_KEYS
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import FileLayout
+from guildhall.formats.indexes import READER_VERSION, FileLayout
 
 # Small, because the metadata does not tell how long dictionary-encoded texts are.
 BATCH_ROW_COUNT = 256
+
+# Each message of an Arrow stream begins with these bytes, and so does its end marker.
+_CONTINUATION = b"\xff" * 4
 
 
 @contextlib.contextmanager
@@ -31,6 +36,12 @@ def read_class_names(stream: BinaryIO, layout: FileLayout) -> dict[str, tuple[st
     # The metadata also describes a column that partitioning has moved into a directory name.
     columns |= {name: name for name in ("task", "label") if name not in columns.values()}
     metadata = schema.metadata or {}
+    for key, format_name in TABLE_FOOTER_KEYS.items():
+        if key in metadata:
+            raise InvalidInputError(
+                f"its metadata shows that it belongs to a table in {format_name} format, whose files can "
+                "hold deleted rows; export the table's current rows"
+            )
     try:
         features = json.loads(metadata.get(b"huggingface", "{}")).get("info", {}).get("features") or {}
         names = {column: _find_feature_names(features[column]) for column in columns if column in features}
@@ -57,18 +68,21 @@ def _find_feature_names(feature: Any) -> Any:
 
 
 def read_rows(
-    stream: BinaryIO, layout: FileLayout, start_row: int, chunk_bytes: int
+    stream: BinaryIO, layout: FileLayout, start_row: int, chunk_bytes: int, reader_version: int
 ) -> Iterator[list[Values | str]]:
     """Yield the rows from start_row on, in lists of about chunk_bytes."""
     rows: list[Values | str] = []
     byte_count = 0
     with _convert_errors(layout):
-        for batch in (_read_parquet_batches if layout.format == "parquet" else _read_ipc_batches)(
-            stream, layout
+        is_parquet = layout.format == "parquet"
+        for batch, is_damaged in (
+            _read_parquet_batches(stream, layout)
+            if is_parquet
+            else _read_ipc_batches(stream, layout, reader_version)
         ):
             remainder = batch.slice(min(start_row, len(batch)))
             start_row = max(0, start_row - len(batch))
-            rows += _widen_floats(remainder).to_pylist()
+            rows += [NUL_RUN_PROBLEM] * len(remainder) if is_damaged else _widen_floats(remainder).to_pylist()
             byte_count += remainder.nbytes
             if rows and byte_count >= chunk_bytes:
                 yield rows
@@ -102,7 +116,7 @@ def _widen_floats(batch: Any) -> Any:
     return batch
 
 
-def _read_parquet_batches(stream: BinaryIO, layout: FileLayout) -> Iterator[Any]:
+def _read_parquet_batches(stream: BinaryIO, layout: FileLayout) -> Iterator[tuple[Any, bool]]:
     file = pyarrow.parquet.ParquetFile(
         stream, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
     )
@@ -111,21 +125,32 @@ def _read_parquet_batches(stream: BinaryIO, layout: FileLayout) -> Iterator[Any]
     for batch in file.iter_batches(
         BATCH_ROW_COUNT, columns=dict.fromkeys(columns.values()), use_threads=False
     ):
-        yield batch.select(list(columns.values())).rename_columns(list(columns))
+        yield batch.select(list(columns.values())).rename_columns(list(columns)), False
 
 
-def _read_ipc_batches(stream: BinaryIO, layout: FileLayout) -> Iterator[Any]:
-    schema, batches = _open_ipc(stream)
+def _read_ipc_batches(
+    stream: BinaryIO, layout: FileLayout, reader_version: int
+) -> Iterator[tuple[Any, bool]]:
+    """Yield each slice, and whether its batch is damaged."""
+    schema, batches = _open_ipc(stream, reader_version)
     columns = dict(find_columns(tuple(schema.names), layout.schema))
     for batch in batches:
         selection = batch.select(list(columns.values())).rename_columns(list(columns))
         # The IPC reader does not check offsets, and the format has no checksums.
         selection.validate(full=True)
+        # Zeros that begin in one column can continue in the next, where they are valid class indexes.
+        is_damaged = reader_version >= 5 and any(map(_has_nul_run, selection.columns))
         for start in range(0, len(selection), BATCH_ROW_COUNT):
-            yield selection.slice(start, BATCH_ROW_COUNT)
+            yield selection.slice(start, BATCH_ROW_COUNT), is_damaged
 
 
-def _open_ipc(stream: BinaryIO) -> tuple[Any, Iterable[Any]]:
+def _has_nul_run(column: Any) -> bool:
+    if not pyarrow.types.is_string(column.type) and not pyarrow.types.is_large_string(column.type):
+        return False
+    return bool(pyarrow.compute.any(pyarrow.compute.match_substring_regex(column, r"\x00{4}")).as_py())
+
+
+def _open_ipc(stream: BinaryIO, reader_version: int = READER_VERSION) -> tuple[Any, Iterable[Any]]:
     """Return the schema and the batches. Hugging Face datasets writes the streaming format."""
     has_file_format = stream.read(6) == b"ARROW1"
     stream.seek(0)
@@ -133,4 +158,40 @@ def _open_ipc(stream: BinaryIO) -> tuple[Any, Iterable[Any]]:
         file = pyarrow.ipc.open_file(stream)
         return file.schema, map(file.get_batch, range(file.num_record_batches))
     reader = pyarrow.ipc.open_stream(stream)
-    return reader.schema, reader
+    return reader.schema, _read_streams(stream, reader) if reader_version >= 5 else reader
+
+
+def _read_streams(stream: BinaryIO, reader: Any) -> Iterator[Any]:
+    """Yield the batches of reader, and of the streams after it.
+
+    PyArrow takes zeros or the end of the file for an end marker, so only the marker after a batch shows that
+    the batch is whole.
+    """
+    schema = reader.schema
+    while True:
+        _require_marker(stream)
+        for batch in reader:
+            _require_marker(stream)
+            yield batch
+        if not _peek_bytes(stream, 1):
+            return
+        _require_marker(stream)
+        reader = pyarrow.ipc.open_stream(stream)
+        if not reader.schema.equals(schema, check_metadata=True):
+            raise InvalidInputError(
+                "has a later Arrow stream with another schema; save it in a file of its own"
+            )
+
+
+def _require_marker(stream: BinaryIO) -> None:
+    if _peek_bytes(stream, len(_CONTINUATION)) != _CONTINUATION:
+        raise InvalidInputError(
+            "is an Arrow stream without its end marker, so it is incomplete or damaged; close its writer, or "
+            "copy the file again"
+        )
+
+
+def _peek_bytes(stream: BinaryIO, size: int) -> bytes:
+    data = stream.read(size)
+    stream.seek(stream.tell() - len(data))
+    return data

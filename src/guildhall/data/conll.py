@@ -1,56 +1,37 @@
 """CoNLL files: one token per line with its tag, and a blank line after each sentence."""
 
-import collections
 import re
 from collections.abc import Iterator, Sequence
 
-from msgspec.structs import replace
-
+from guildhall.data.conll_layouts import (
+    OPTIONAL_COLUMN,
+    TAG_COLUMN_NAMES,
+    TAG_PATTERN,
+    TOKEN_COLUMN_NAMES,
+    split_line,
+)
 from guildhall.data.rows import NUL_RUN, NUL_RUN_PROBLEM, Row, Values, decode_line
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import FileLayout
+from guildhall.formats.indexes import READER_VERSION, FileLayout
 
-INSPECTED_LINE_COUNT = 1000
-
-_TAG_PATTERN = re.compile(r"[OBI]|[BIESLUM][-_]\S+")
-# Lines of prose can begin with this word.
-_AMBIGUOUS_TAGS = {"I"}
-_TAG_COLUMN_NAMES = frozenset(("tag", "tags", "label", "labels", "ner", "ner_tag", "ner_tags"))
 _LAST_BLANK_LINE_PATTERN = re.compile(rb"(?s).*(?:\n|\r(?!\n))[ \t]*+(?:\r\n?|\n)")
+# A name that is not the first cell, and the rest of its line.
+_NAME_PATTERN = re.compile(
+    rb"[\t ](?:%b)(?![^\t \r\n])[^\r\n]*" % "|".join(sorted(TAG_COLUMN_NAMES | TOKEN_COLUMN_NAMES)).encode()
+)
 
 
-def find_conll_layout(data: bytes, layout: FileLayout) -> FileLayout | None:
-    """Return layout with the columns of data, the start of a file, or None if it has no column of tags."""
-    lines = [decode_line(line).strip() for line in data.splitlines()[:INSPECTED_LINE_COUNT]]
-    lines = [line for line in lines if line and not line.startswith(("#", "-DOCSTART-"))]
-    delimiter = "\t" if 2 * sum("\t" in line for line in lines) > len(lines) else " "
-    rows = [_split_line(line, delimiter) for line in lines]
-    column_count = max(collections.Counter(map(len, rows)).items(), key=lambda each: each[1], default=(0,))[0]
-    columns = list(zip(*(row for row in rows if len(row) == column_count), strict=True))
-    tag_indexes = [
-        index
-        for index, cells in enumerate(columns)
-        if 2 * len(tags := list(filter(_TAG_PATTERN.fullmatch, cells))) > len(rows)
-        and {*tags} != _AMBIGUOUS_TAGS
-    ]
-    if column_count < 2 or not tag_indexes:
-        return None
-    if column_count > 2 and 2 * sum(map(str.isdecimal, columns[0])) > len(rows):
-        # After a token's number, as in GermEval and Universal NER, later tags are those of nested entities.
-        token_index, tag_index = 1, tag_indexes[0]
-    else:
-        # In CoNLL-2003, syntactic chunks precede the entities. The MIT corpora have the tag first.
-        token_index, tag_index = int(tag_indexes == [0]), tag_indexes[-1]
-    names = {token_index: "tokens", tag_index: "ner_tags"}
-    # A table of texts can have labels such as "O" and "B" too.
-    if len(names) < 2 or 2 * sum(" " in cell for cell in columns[token_index]) > len(rows):
-        return None
-    header = tuple(names.get(index, "") for index in range(column_count))
-    return replace(layout, format="conll", delimiter=delimiter, header=header)
-
-
-def find_last_sentence_end(data: bytes) -> int:
-    return match.end() if (match := _LAST_BLANK_LINE_PATTERN.match(data)) else 0
+def find_chunk_end(data: bytes, layout: FileLayout) -> int:
+    """Return the end of the last sentence of data that precedes any header with other columns."""
+    header_start = _find_other_header(data, layout) if len(layout.header) > 2 else None
+    if match := _LAST_BLANK_LINE_PATTERN.match(data[:header_start]):
+        return match.end()
+    if header_start is not None:
+        raise InvalidInputError(
+            "has a header with other columns, so the columns of the lines after it are unknown; save those "
+            "lines in a file of their own"
+        )
+    return 0
 
 
 def require_no_sentence(data: bytes, layout: FileLayout) -> None:
@@ -61,34 +42,40 @@ def require_no_sentence(data: bytes, layout: FileLayout) -> None:
         )
 
 
-def parse_sentences(data: bytes, layout: FileLayout) -> Iterator[Row]:
+def parse_sentences(data: bytes, layout: FileLayout, reader_version: int = READER_VERSION) -> Iterator[Row]:
     """Yield one row for each sentence, with the index of its first line."""
     end, lines = 0, []
+    keeps_blank_cells = reader_version >= 5 and layout.delimiter == "\t"
     for index, line in enumerate([*data.splitlines(keepends=True), b""]):
         end += len(line)
-        if text := decode_line(line).strip(" \t"):
-            lines.append(text)
+        if stripped_text := (text := decode_line(line)).strip(" \t"):
+            lines.append(text if keeps_blank_cells else stripped_text)
         elif lines:
-            if values := _parse_sentence(lines, layout):
+            if values := _parse_sentence(lines, layout, keeps_blank_cells):
                 yield end, index - len(lines), values
             lines = []
 
 
-def _parse_sentence(lines: Sequence[str], layout: FileLayout) -> Values | str | None:
+def _parse_sentence(lines: Sequence[str], layout: FileLayout, keeps_blank_cells: bool) -> Values | str | None:
     token_index, tag_index = map(layout.header.index, ("tokens", "ner_tags"))
+    column_count = len(layout.header)
+    required_count = column_count - layout.header.count(OPTIONAL_COLUMN)
     tokens: list[str] = []
     tags: list[str] = []
     if NUL_RUN.decode() in "".join(lines):
         return NUL_RUN_PROBLEM
     for number, line in enumerate(lines, 1):
-        cells = _split_line(line, layout.delimiter)
-        tag = cells[tag_index] if len(cells) == len(layout.header) else ""
-        is_preamble = not tokens and (line[:2] in ("#", "# ", "#\t") or tag.lower() in _TAG_COLUMN_NAMES)
-        if line.startswith("-DOCSTART-") or (is_preamble and not _TAG_PATTERN.fullmatch(tag)):
+        cells = split_line(line, layout.delimiter)
+        if len(cells) != column_count:
+            # Editors add or remove the tabs at the end of a line.
+            cells = split_line(line.rstrip(" \t"), layout.delimiter)
+        tag = cells[tag_index] if len(cells) in (column_count, required_count) else ""
+        is_preamble = not tokens and (line[:2] in ("#", "# ", "#\t") or tag.lower() in TAG_COLUMN_NAMES)
+        if line.startswith("-DOCSTART-") or (is_preamble and not TAG_PATTERN.fullmatch(tag)):
             continue
-        if not tag:
+        if not tag or (keeps_blank_cells and not cells[token_index]):
             return (
-                f"line {number} of the sentence has {len(cells)} columns; expected {len(layout.header)}, "
+                f"line {number} of the sentence has {len(cells)} columns; expected {column_count}, "
                 "with a token and its tag"
             )
         tokens.append(cells[token_index])
@@ -96,6 +83,22 @@ def _parse_sentence(lines: Sequence[str], layout: FileLayout) -> Values | str | 
     return {"text": tokens, "tokens": tokens, "ner_tags": tags} if tokens else None
 
 
-def _split_line(line: str, delimiter: str) -> list[str]:
-    """A token may be a no-break space, at which str.split would divide the line."""
-    return [cell.strip(" ") for cell in line.split(delimiter) if cell or delimiter == "\t"]
+def _find_other_header(data: bytes, layout: FileLayout) -> int | None:
+    token_index, tag_index = map(layout.header.index, ("tokens", "ner_tags"))
+    data, end = data.lower(), 0
+    for match in _NAME_PATTERN.finditer(data):
+        start = max(data.rfind(b"\n", end, match.start()), data.rfind(b"\r", end, match.start())) + 1
+        end = match.end()
+        line = decode_line(data[start:end])
+        names = dict(enumerate(split_line(line, layout.delimiter)))
+        tag = names.get(tag_index, "")
+        if line.startswith("#") or TAG_PATTERN.fullmatch(tag.upper()):
+            continue
+        has_names = not TAG_COLUMN_NAMES.isdisjoint(names.values()) and not TOKEN_COLUMN_NAMES.isdisjoint(
+            names.values()
+        )
+        has_same_names = tag in TAG_COLUMN_NAMES and names.get(token_index) in TOKEN_COLUMN_NAMES
+        has_moved_token = any(name in TOKEN_COLUMN_NAMES for i, name in names.items() if i != token_index)
+        if (has_names or has_moved_token or tag in TAG_COLUMN_NAMES) and not has_same_names:
+            return start
+    return None

@@ -5,6 +5,7 @@ well-formed file's own dialect stays 0 for every prefix. The dialects with the l
 """
 
 import bisect
+import csv
 import functools
 import math
 import re
@@ -21,8 +22,8 @@ from guildhall.data.dialects import (
     match_records,
     skip_regular_records,
 )
-from guildhall.data.headers import Header, find_later_headers, normalize_names
-from guildhall.data.rows import NUL_RUN
+from guildhall.data.headers import INSPECTED_LINE_COUNT, Header, find_later_headers, normalize_names
+from guildhall.data.rows import NUL_RUN, decode_line
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import FileLayout
 
@@ -50,6 +51,18 @@ def apply_header(layout: FileLayout, header: Header, setting: str) -> FileLayout
     return replace(layout, delimiter=header.delimiter, header=header.names, dialect_penalties=penalties)
 
 
+def require_no_row_names(data: bytes, header: Header) -> None:
+    """data follows header. R writes no name for its column of row names, so each row has a surplus cell."""
+    if b"\\" + header.delimiter.encode() not in data or header.is_quoted:
+        return
+    lines = [decode_line(line) for line in data.splitlines()[:INSPECTED_LINE_COUNT] if line.strip()]
+    if all(len(row) == len(header.names) + 1 for row in csv.reader(lines, delimiter=header.delimiter)):
+        raise InvalidInputError(
+            "every row has one cell more than the header, unless a backslash escapes its delimiter; name the "
+            f"column of row names, or {DIALECT_ADVICE}"
+        )
+
+
 def find_chunk_end(data: bytes, layout: FileLayout, setting: str, is_last: bool) -> tuple[int, FileLayout]:
     """Return the end of the first chunk of data and its layout. The end is 0 if that takes more data.
 
@@ -68,7 +81,8 @@ def find_chunk_end(data: bytes, layout: FileLayout, setting: str, is_last: bool)
             return end, layout
         raise InvalidInputError(
             "has a line that may be another header, so the columns of the rows after it are unknown; "
-            "save those rows in a file of their own, under a header with the column 'text'"
+            "save those rows in a file of their own, under a header with the column 'text', or if the line "
+            "is a row, change its cell that is a column's name"
         )
     end = _select_end(active_readings, limit, is_last)
     if end or not is_last:

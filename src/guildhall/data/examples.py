@@ -6,13 +6,15 @@ import itertools
 import math
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import cast
 
 import msgspec
 import numpy as np
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.config import DialectSetting
-from guildhall.data.annotations import apply_annotations, find_second_text, require_no_target
+from guildhall.data import annotations, version_5_rows
+from guildhall.data.annotations import find_second_text, require_no_target
 from guildhall.data.batch import NO_TARGET, Batch, Indexes
 from guildhall.data.cells import convert_to_string, get_text, has_content, parse_lists
 from guildhall.data.documents import (
@@ -24,6 +26,7 @@ from guildhall.data.documents import (
     UnlabelledExampleError,
 )
 from guildhall.data.formats import (
+    Chunk,
     Content,
     parse_partition_values,
     parse_rows,
@@ -35,9 +38,10 @@ from guildhall.data.kinds import complete_set, get_target_width, list_kinds
 from guildhall.data.masking import add_masks
 from guildhall.data.names import NameIndex
 from guildhall.data.paths import require_data_files
-from guildhall.data.readers.base import ExampleReader, Fit
+from guildhall.data.readers.base import ExampleReader
+from guildhall.data.readers.choice import choose_reader, create_task_error
 from guildhall.data.readers.labels import get_single_label
-from guildhall.data.rows import COLUMN_NAMES, Values, convert_to_column_name, normalize_column_name
+from guildhall.data.rows import COLUMN_NAMES, UNTERMINATED_ROW_PROBLEM, Values, convert_to_column_name
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.data.version_4_tables import Version4TableParser
 from guildhall.errors import InvalidInputError
@@ -55,7 +59,6 @@ _FEATURES_BY_FORMAT = {"conll": ("conll", "token-tagging"), "tmx": ("pair-table"
 _BASIC_NAMES = frozenset(COLUMN_NAMES)
 # Equal values of these types mean the same, unlike 1 and True. An ellipsis stands for an absent column.
 _KEY_TYPES = frozenset((str, int, type(None), type(...)))
-_MISSING_VALUES = ("NULL", "NA")
 
 
 class ExampleParser:
@@ -93,14 +96,27 @@ class ExampleParser:
         # Rows with only a text, a task and a label have few distinct meanings, so each is resolved once.
         templates: dict[tuple[object, object], Document] = {}
         for end, line_index, values in rows:
-            key, text = _split_basic_row(values)
+            key, text = _split_basic_row(values, self._reader_version)
             if key in templates:
                 yield end, line_index, msgspec.structs.replace(templates[key], text=text)
                 continue
             result = self._parse_values(layout, values)
-            if key and isinstance(result, Document) and not self._spec.has_task_heads:
+            if key and isinstance(result, Document) and self._is_template(result):
                 templates[key] = result
             yield end, line_index, result
+
+    def require_whole_row(self, chunk: Chunk) -> None:
+        """Raise InvalidInputError if the last row of chunk would mean something else once it is continued."""
+        if not (names := chunk.list_unterminated_columns()):
+            return
+        for _, _, values in list(parse_rows(chunk.content, chunk.layout))[-1:]:
+            result = self._parse_values(chunk.layout, values)
+            if isinstance(result, RejectedRowError) and names == ["answer"]:
+                return
+            if isinstance(values, str) or not isinstance(result, Document):
+                raise InvalidInputError(f"{result}; no line break ends that row, so it may be incomplete")
+            if not all(self._is_whole_cell(result, name, str(values[name])) for name in names):
+                raise InvalidInputError(UNTERMINATED_ROW_PROBLEM)
 
     def read_layout(self, path: Path, dialect: str) -> FileLayout:
         """Raises InvalidInputError also if no task reads the file's format."""
@@ -136,7 +152,8 @@ class ExampleParser:
             reader = self.readers[self._tasks.find_index(task_name)]
         except InvalidInputError:
             return self.schema
-        return msgspec.structs.replace(self.schema, formats=reader.get_schema().formats)
+        schema = reader.get_schema()
+        return msgspec.structs.replace(self.schema, formats=schema.formats, entity_types=schema.entity_types)
 
     def _find_list_types(self, path: Path, layout: FileLayout, dialect: str) -> ListTypes:
         """An empty list can mean no entity, no label or no annotation, so other rows must show which."""
@@ -156,73 +173,94 @@ class ExampleParser:
     def _is_example(self, layout: FileLayout, values: Values) -> bool:
         return isinstance(self._parse_values(layout, values), Document)
 
+    def _is_template(self, document: Document) -> bool:
+        """Return whether the text of document's basic row had no effect on its other fields."""
+        if self._reader_version < 5:
+            return not self._spec.has_task_heads
+        return "spans" not in self.schema.column_names or not self.readers[document.task_index].list_type
+
+    def _is_whole_cell(self, document: Document, name: str, cell: str) -> bool:
+        values: Values = {"text": "", name: cell}
+        parse_lists(values)
+        if name == "task":
+            return not self._tasks.is_prefix(cell)
+        if name == "answer":
+            return not any(each.startswith(cell.strip().lower()) for each in annotations.REJECTING_ANSWERS)
+        return isinstance(values[name], list) or self.readers[document.task_index].is_whole_cell(name, cell)
+
     def _parse_values(self, layout: FileLayout, values: Values | str) -> Document | InvalidInputError:
         if isinstance(values, str):
             return InvalidInputError(values)
         try:
-            columns = {**layout.partition_values, **values}
-            for name in layout.class_names.keys() - values.keys():
-                if str(index := columns.get(name)).removeprefix("-").isdecimal():
-                    columns[name] = int(str(index))
+            if self._reader_version < 5:
+                return self._read_version_5_row(layout, values)
+            columns = annotations.merge_columns(layout, values)
             if self._spec.has_task_heads:
                 parse_lists(columns)
-            if self._reader_version >= 4:
-                apply_annotations(columns, layout.class_names)
+                if "answer" in columns and "spans" in self.schema.column_names:
+                    annotations.add_omitted_spans(columns)
+            if "control_names" in columns and not has_content(columns.get("task")):
+                columns["task"] = self._find_control_task(cast(frozenset[str], columns["control_names"]))
             document = self._read_row(columns, layout.list_types)
-            if (
-                self._reader_version >= 4
-                and layout.format == "delimited"
-                and (columns["text"] in _MISSING_VALUES or document.text_pair in _MISSING_VALUES)
-            ):
-                raise InvalidInputError("text is NULL or NA, which databases and R write for no value")
-            if "task" not in columns and self.readers[document.task_index].may_lack_target(columns):
-                return msgspec.structs.replace(
-                    document,
-                    # Spark and other writers of JSON omit the key of a null label.
-                    lacks_default_label=layout.format == "json" or "label" in columns,
-                    may_have_target=needs_task_name(self._spec, layout) or "\t" in document.text,
-                )
-            return document
+            annotations.require_present_text(layout, columns, document.text_pair)
+            annotations.require_no_reference(document.text, columns)
+            reader = self.readers[document.task_index]
+            if has_content(columns.get("task")) or not reader.may_lack_target(columns):
+                return document
+            if reader.task.is_for_text:
+                annotations.require_no_annotation(columns)
+            else:
+                self._require_no_task_column({**columns, convert_to_column_name(reader.task.name): None})
+            return _mark_unnamed_row(document, layout, columns, may_have_target=True)
         except InvalidInputError as error:
             return error
+
+    def _read_version_5_row(self, layout: FileLayout, values: Values) -> Document:
+        """The rules of release 0.5.0 and earlier ones; see data/version_5_rows.py."""
+        columns = {**layout.partition_values, **values}
+        for name in layout.class_names.keys() - values.keys():
+            if str(index := columns.get(name)).removeprefix("-").isdecimal():
+                columns[name] = int(str(index))
+        if self._spec.has_task_heads:
+            parse_lists(columns)
+        if self._reader_version == 4:
+            annotations.require_no_rejection(columns)
+            annotations.apply_class_names(columns, layout.class_names)
+        document = self._read_row(columns, layout.list_types)
+        if self._reader_version == 4:
+            annotations.require_present_text(layout, columns, document.text_pair)
+        if "task" in columns or not self.readers[document.task_index].may_lack_target(columns):
+            return document
+        may_have_target = version_5_rows.needs_task_name(self._spec, layout) or "\t" in document.text
+        return _mark_unnamed_row(document, layout, columns, may_have_target)
+
+    def _find_control_task(self, control_names: frozenset[str]) -> str:
+        """Return the task that is named like a control of Label Studio, or an empty string."""
+        columns = set(map(convert_to_column_name, control_names))
+        names = [task.name for task in self._spec.tasks if convert_to_column_name(task.name) in columns]
+        if len(names) > 1:
+            raise create_task_error(names)
+        return "".join(names)
 
     def _read_row(self, values: Values, list_types: ListTypes = ()) -> Document:
         task_name = convert_to_string(values.get("task"), "task").strip()
         reader = None
-        if self._spec.has_task_heads:
-            reader = (
-                self.readers[self._tasks.find_index(task_name)]
-                if task_name
-                else self._choose_reader(values, list_types)
-            )
+        if self._spec.has_task_heads and task_name:
+            reader = self.readers[self._tasks.find_index(task_name)]
+        elif self._spec.has_task_heads:
+            reader = choose_reader(self._labelled_readers, values, list_types, self._reader_version)
         elif convert_to_string(get_single_label(values, self._reader_version), "label").strip():
             reader = self.readers[self.find_labelled_task(task_name)]
         if reader and not reader.task.is_for_text and (document := reader.read_row(values)):
             return document
         return self._read_unlabelled_text(values, task_name)
 
-    def _choose_reader(self, values: Values, list_types: ListTypes) -> ExampleReader | None:
-        """Return the reader of a row that names no task."""
-        fits = [reader.rate_row(values) for reader in self._labelled_readers]
-        if not (best_fit := max(fits, default=Fit.NONE)):
-            return None
-        readers = [
-            reader for reader, fit in zip(self._labelled_readers, fits, strict=True) if fit == best_fit
-        ]
-        types = {list_type for name, list_type in list_types if isinstance(values.get(name), list)}
-        if not any(has_content(values.get(name)) for name in ("spans", "entities")):
-            readers = [reader for reader in readers if reader.list_type in types] or readers
-        if len(readers) == 1 or best_fit == Fit.MISMATCH:
-            return readers[0]
-        default_reader = next((reader for reader in readers if reader.task.is_default is True), None)
-        # An empty list of another kind's file would be a valid target of the default task.
-        if default_reader and not (default_reader.list_type and len(set(map(type, readers))) > 1):
-            return default_reader
-        names = [reader.task.name for reader in readers]
-        raise InvalidInputError(
-            f"task is missing, and the row's columns suit each of {names}; add the column 'task', or move "
-            f"the file to a directory with a name such as 'task={names[0]}'"
-        )
+    def _require_no_task_column(self, values: Values) -> None:
+        if name := next((name for name in self._task_columns if has_content(values.get(name))), None):
+            raise InvalidInputError(
+                f"has a value in the column {name!r}, which is named like a task, so it may be a row of that "
+                "task; give that column the name of the task's target, such as 'label'"
+            )
 
     def _read_unlabelled_text(self, values: Values, task_name: str) -> Document:
         """Every line of a .txt file and every row without a target arrives here."""
@@ -233,11 +271,7 @@ class ExampleParser:
                 raise InvalidInputError(
                     "has a label, but its task, or every task of the model, takes another kind of target"
                 )
-            if name := next((name for name in self._task_columns if has_content(values.get(name))), None):
-                raise InvalidInputError(
-                    f"has a value in the column {name!r}, which is named like a task, so it is not "
-                    "unlabelled text; give that column the name of the task's target, such as 'label'"
-                )
+            self._require_no_task_column(values)
             if find_second_text(values):
                 raise UnlabelledExampleError(
                     "has a second text, but no label or score that a task reads; if the texts have one "
@@ -254,27 +288,29 @@ class ExampleParser:
         return Document(text, spec.text_task_index)
 
 
-def needs_task_name(spec: ModelSpec, layout: FileLayout | None) -> bool:
-    """Return whether the file's unlabelled rows could have targets in a column or a form that is not read.
-
-    A row of a format without a header may still name its task.
-    """
-    if not layout or "task" in (*layout.partition_values, *map(normalize_column_name, layout.header)):
-        return False
-    if spec.has_task_heads or layout.format not in ("text", "delimited"):
-        return True
-    return "label" in layout.partition_values or len(layout.header) > 1
+def _mark_unnamed_row(
+    document: Document, layout: FileLayout, values: Values, may_have_target: bool
+) -> Document:
+    # Spark and other writers of JSON omit the key of a null label.
+    lacks_label = "task" not in values and (layout.format == "json" or "label" in values)
+    return msgspec.structs.replace(document, lacks_default_label=lacks_label, may_have_target=may_have_target)
 
 
-def _split_basic_row(values: Values | str) -> tuple[tuple[object, object] | None, str]:
+def _split_basic_row(values: Values | str, reader_version: int) -> tuple[tuple[object, object] | None, str]:
     """Return the task and label as a key, and the text, if the row has nothing else and its text is valid."""
     if isinstance(values, str) or not _BASIC_NAMES.issuperset(values):
         return None, ""
     key = task, label = values.get("task", ...), values.get("label", ...)
-    if type(task) not in _KEY_TYPES or type(label) not in _KEY_TYPES or values["text"] in _MISSING_VALUES:
+    if (
+        type(task) not in _KEY_TYPES
+        or type(label) not in _KEY_TYPES
+        or values["text"] in annotations.MISSING_VALUES
+    ):
         return None, ""
     try:
-        return key, get_text(values)
+        text = get_text(values)
+        # Such a text may be a file's path.
+        return (None, "") if text[0] == "/" and reader_version >= 5 else (key, text)
     except InvalidInputError:
         return None, ""
 
@@ -356,6 +392,8 @@ def stream_documents(
         layout = parser.read_layout(path, dialect_name)
         line_count = layout.header_line_count
         for chunk in read_chunks(path, layout, layout.start, dialect_name):
+            if reader_version >= 5:
+                parser.require_whole_row(chunk)
             for _, line_index, result in parser.parse_chunk(chunk.content, chunk.layout):
                 if isinstance(result, Document) and spec.has_task_heads:
                     result = _check_tokens(parser.readers[result.task_index], result, reports_lost_targets)

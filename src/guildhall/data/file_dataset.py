@@ -27,6 +27,7 @@ from guildhall.data.index.blocks import (
 )
 from guildhall.data.index.catalog import Catalog, read_signature
 from guildhall.data.index.changes import DatasetChangedError, compute_checksum, has_other_partition
+from guildhall.data.manifests import ManifestReader
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import (
     BLOCKS_FILE,
@@ -94,13 +95,28 @@ class FileDataset:
         samples = [self._read_sample(int(index), is_omitted) for index in indexes]
         # Commands read an index to verify earlier entries, which used the partitions of that time.
         if not self._catalog.is_read_only:
-            self._require_partitions(indexes)
+            self._require_current_files(indexes)
         return create_batch(spec, list(filter(None, samples)))
 
-    def _require_partitions(self, indexes: Indexes) -> None:
-        for file_index in {self._find_segment(int(index))[0].file_index for index in indexes}:
-            if has_other_partition(state := self._files[file_index]):
-                raise DatasetChangedError(f"{os.fsdecode(state.path)}: the file is now in another partition")
+    def _require_current_files(self, indexes: Indexes) -> None:
+        """Compare what gives the rows their meaning, and is no part of their blocks."""
+        segments = (self._find_segment(int(index))[0] for index in indexes)
+        ranges = {(each.file_index, each.layout and each.layout.header_range) for each in segments}
+        manifests = ManifestReader()
+        for file_index, later_range in ranges:
+            state = self._files[file_index]
+            path = Path(os.fsdecode(state.path))
+            if has_other_partition(state):
+                raise DatasetChangedError(f"{path}: the file is now in another partition")
+            if manifests.is_replaced(path):
+                raise DatasetChangedError(f"{path}: its dataset was saved again without this file")
+            if (
+                state.layout
+                and state.layout.is_seekable
+                and (header := later_range or state.layout.header_range)
+            ):
+                start, end, checksum = header
+                self._read_range(state.path, start, end - start, checksum)
 
     def _is_ambiguous(self, segment: Segment, passage: Document) -> bool:
         """Log a warning for the first such passage of each file."""
@@ -186,9 +202,8 @@ class FileDataset:
         """Parse a copied segment from its file. A compressed file is read from its start."""
         if segment.table_offset not in self._passages_by_segment:
             state, length = self._files[segment.file_index], segment.end - segment.start
-            content = read_content(
-                Path(os.fsdecode(state.path)), layout, segment.start, length, state.signature.size
-            )
+            path, size = Path(os.fsdecode(state.path)), state.signature.size
+            content = read_content(path, layout, segment.start, length, size, segment.reader_version)
             passages = parse_block(self._get_parser(segment.reader_version), layout, content)
             self._passages_by_segment = {segment.table_offset: passages}
         return self._passages_by_segment[segment.table_offset]

@@ -18,9 +18,10 @@ from typing import BinaryIO, NamedTuple, cast
 from msgspec.structs import replace
 
 from guildhall.config import DialectSetting
-from guildhall.data import conll, delimited, prose, tmx
+from guildhall.data import conll, delimited, tmx, version_5_rows
+from guildhall.data.conll_layouts import find_conll_layout
 from guildhall.data.file_prefix import open_prefix
-from guildhall.data.headers import DELIMITERS, find_header
+from guildhall.data.headers import DELIMITERS, find_header, normalize_names
 from guildhall.data.json_rows import ARRAY_START_PATTERN, parse_json_line, read_array
 from guildhall.data.pair_tables import find_pair_layout
 from guildhall.data.rows import (
@@ -33,6 +34,7 @@ from guildhall.data.rows import (
     Values,
     count_line_breaks,
     decode_line,
+    find_columns,
     normalize_column_name,
     replace_invalid_bytes,
 )
@@ -123,6 +125,19 @@ class Chunk(NamedTuple):
     def count_lines(self) -> int:
         return count_line_breaks(self.content) if isinstance(self.content, bytes) else len(self.content)
 
+    def list_unterminated_columns(self) -> list[str]:
+        """Return the keys of Values whose cell no delimiter or line break ends, so that it may be cut."""
+        if self.is_terminated or self.layout.format == "json" or self.content[-1:] == b"\r":
+            return []
+        if self.layout.format != "delimited":
+            return ["text"]
+        last_index = len(normalize_names(self.layout.header)) - 1
+        return [
+            name
+            for name, index in find_columns(self.layout.header, self.layout.schema)
+            if index == last_index
+        ]
+
 
 def find_format(path: Path) -> FileFormat | None:
     if path.suffix.lower() not in CODECS:
@@ -175,6 +190,16 @@ def read_layout(path: Path, dialect: str = "auto", schema: RowSchema = BASIC_SCH
     if file_format == "tmx":
         return replace(layout, encoding=tmx.find_encoding(data))
     _require_utf8(data)
+    layout = _find_text_layout(path, data, layout, dialect)
+    return _record_header(layout, 0, data[: layout.start]) if layout.start else layout
+
+
+def _record_header(layout: FileLayout, start: int, header: bytes) -> FileLayout:
+    return replace(layout, header_range=(start, start + len(header), zlib.crc32(header)))
+
+
+def _find_text_layout(path: Path, data: bytes, layout: FileLayout, dialect: str) -> FileLayout:
+    file_format = layout.format
     suffix = (Path(path.stem) if layout.codec else path).suffix.lower()
     if file_format == "json":
         is_array = suffix == ".json" and ARRAY_START_PATTERN.match(data)
@@ -182,13 +207,14 @@ def read_layout(path: Path, dialect: str = "auto", schema: RowSchema = BASIC_SCH
     if file_format == "delimited" and data.strip():
         return _find_table_layout(data, layout, ".tsv" in path.name.lower(), dialect)
     if file_format == "conll" and data.strip():
-        if conll_layout := conll.find_conll_layout(data, layout):
+        if conll_layout := find_conll_layout(data, layout):
             return conll_layout
         raise InvalidInputError("has no column of tags such as O and B-PER beside a column of tokens")
     if file_format != "text":
         # Spark writes an empty partition without a header.
         return replace(layout, format="text")
-    if "conll" in schema.formats and (conll_layout := conll.find_conll_layout(data, layout)):
+    schema = layout.schema
+    if "conll" in schema.formats and (conll_layout := find_conll_layout(data, layout)):
         return conll_layout
     if "pair-table" in schema.formats and (pair_layout := find_pair_layout(data, layout, "\t", dialect)):
         return replace(pair_layout, format="delimited")
@@ -198,7 +224,7 @@ def read_layout(path: Path, dialect: str = "auto", schema: RowSchema = BASIC_SCH
 def _find_table_layout(data: bytes, layout: FileLayout, is_tsv: bool, dialect: str) -> FileLayout:
     formats = layout.schema.formats
     # This comes first, because a token such as "text" would make its line a header.
-    if is_tsv and "conll" in formats and (conll_layout := conll.find_conll_layout(data, layout)):
+    if is_tsv and "conll" in formats and (conll_layout := find_conll_layout(data, layout)):
         return conll_layout
     delimiters = "\t,;|" if is_tsv else DELIMITERS
     try:
@@ -207,6 +233,8 @@ def _find_table_layout(data: bytes, layout: FileLayout, is_tsv: bool, dialect: s
         if "pair-table" in formats and (pair_layout := find_pair_layout(data, layout, delimiters, dialect)):
             return pair_layout
         raise
+    if dialect == "auto":
+        delimited.require_no_row_names(data[header.end :], header)
     layout = replace(layout, start=header.end, header_line_count=count_line_breaks(data[: header.end]))
     return delimited.apply_header(layout, header, dialect)
 
@@ -218,6 +246,7 @@ def read_chunks(
     dialect: str = "auto",
     file_size: int | None = None,
     is_resumed: bool = False,
+    reader_version: int = READER_VERSION,
 ) -> Generator[Chunk, None, None]:
     """Yield the file from start on, which is layout.start or the end of an earlier chunk with layout.
 
@@ -228,7 +257,7 @@ def read_chunks(
         return
     with _convert_read_errors(layout), open_prefix(path, file_size) as file:
         if layout.is_addressed_by_row:
-            for rows in _read_rows(file, layout, start):
+            for rows in _read_rows(file, layout, start, reader_version):
                 yield Chunk(start, rows, layout)
                 start += len(rows)
             return
@@ -241,12 +270,13 @@ def read_chunks(
                 yield chunk
 
 
-def read_content(path: Path, layout: FileLayout, start: int, length: int, file_size: int) -> Content:
+def read_content(
+    path: Path, layout: FileLayout, start: int, length: int, file_size: int, reader_version: int
+) -> Content:
     """Return the content of an earlier chunk. file_size limits a file that is not seekable."""
     if layout.is_addressed_by_row:
-        rows = (
-            row for chunk in read_chunks(path, layout, start, file_size=file_size) for row in chunk.content
-        )
+        chunks = read_chunks(path, layout, start, file_size=file_size, reader_version=reader_version)
+        rows = (row for chunk in chunks for row in chunk.content)
         return cast(Content, list(itertools.islice(rows, length)))
     with (
         _convert_read_errors(layout),
@@ -264,11 +294,11 @@ def parse_rows(content: Content, layout: FileLayout, reader_version: int = READE
             if isinstance(values, str) or any(value is not None for value in values.values()):
                 yield index + 1, index, values
     elif layout.format == "delimited":
-        yield from parse_table(content, layout)
+        yield from parse_table(content, layout, reader_version)
     elif layout.format == "conll":
-        yield from conll.parse_sentences(content, layout)
-    elif layout.format == "prose":
-        yield from prose.parse_texts(content)
+        yield from conll.parse_sentences(content, layout, reader_version)
+    elif layout.format == "prose" and reader_version < 5:
+        yield from version_5_rows.parse_joined_lines(content)
     else:
         end = 0
         for index, line in enumerate(content.splitlines(keepends=True)):
@@ -285,16 +315,22 @@ def parse_rows(content: Content, layout: FileLayout, reader_version: int = READE
                 )
 
 
-def _read_rows(file: BinaryIO, layout: FileLayout, start: int) -> Iterator[list[Values | str]]:
+def _read_rows(
+    file: BinaryIO, layout: FileLayout, start: int, reader_version: int
+) -> Iterator[list[Values | str]]:
     """Yield the rows from the index start on, in lists of about CHUNK_BYTES."""
     if layout.format in _ARROW_FORMATS:
         from guildhall.data.arrow import read_rows
 
-        yield from read_rows(file, layout, start, CHUNK_BYTES)
+        yield from read_rows(file, layout, start, CHUNK_BYTES, reader_version)
         return
     with _open_stream(file, layout) as stream:
         is_tmx = layout.format == "tmx"
-        records = tmx.read_units(stream, layout.encoding) if is_tmx else read_array(stream, layout.schema)
+        records = (
+            tmx.read_units(stream, layout.encoding, reader_version)
+            if is_tmx
+            else read_array(stream, layout.schema, reader_version)
+        )
         yield from filter(None, _group_records(itertools.islice(records, start, None)))
 
 
@@ -343,19 +379,19 @@ def _split_stream(stream: BinaryIO, layout: FileLayout, start: int, dialect: str
         if layout.format == "delimited" and (end or is_last):
             lines = data if is_last else data[:end]
             end, chunk_layout = delimited.find_chunk_end(lines, layout, dialect, is_last)
+            if chunk_layout.header != layout.header:
+                chunk_layout = _record_header(chunk_layout, start, data.splitlines()[0])
         elif layout.format == "conll":
-            end = conll.find_last_sentence_end(data if is_last else data[:end])
+            end = conll.find_chunk_end(data if is_last else data[:end], layout)
             if is_last and not end:
                 conll.require_no_sentence(data, layout)
                 return
-        elif layout.format == "prose":
-            end = prose.find_last_text_end(data[:end])
-            if not end and len(data) >= max_size:
-                # A line of prose has no length limit, because it is divided into passages anyway.
-                end = data.rfind(b" ") + 1
+        elif layout.format == "prose" and not end and len(data) >= max_size:
+            # A line of prose has no length limit, because it is divided into passages anyway.
+            end = data.rfind(b" ") + 1
         if end or is_last:
             content, layout = data[: end or None], chunk_layout
-            is_terminated = content.endswith(b"\n") or len(content) < len(data)
+            is_terminated = content.endswith(b"\n") or len(content) < len(data) or not is_last
             yield Chunk(start, content, layout, is_terminated or layout.format == "conll")
             start, data, target_size = start + len(content), data[len(content) :], CHUNK_BYTES
         elif len(data) < max_size:
@@ -416,6 +452,6 @@ def parse_partition_values(path: Path) -> dict[str, str]:
     values = {}
     for part in *Path(os.path.realpath(path)).parent.parts, *path.absolute().parent.parts:
         key, separator, value = replace_invalid_bytes(part).partition("=")
-        if separator and (name := normalize_column_name(key)) in ("task", "label"):
+        if separator and (name := normalize_column_name(key)) in ("task", "label", "answer"):
             values[name] = "" if value == _NULL_PARTITION else urllib.parse.unquote(value)
     return values

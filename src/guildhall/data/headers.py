@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from guildhall.data.rows import (
     COLUMN_NAMES,
+    decode_line,
     describe_text_names,
     find_columns,
     find_text_names,
@@ -21,6 +22,7 @@ from guildhall.formats.indexes import RowSchema
 
 # Titles and notes may precede the header.
 MAX_HEADER_LINE_NUMBER = 20
+INSPECTED_LINE_COUNT = 1000
 DELIMITERS = ",;\t|"
 
 # Empty, or up to four words that begin with a letter.
@@ -39,30 +41,36 @@ class Header(NamedTuple):
     is_quoted: bool
 
 
+class _Candidate(NamedTuple):
+    """A line among the first whose cells include the names of a row's texts."""
+
+    line_index: int
+    line_count: int
+    delimiter: str
+    cells: tuple[str, ...]
+    # Normalized, without the blank one.
+    names: set[str]
+    # Those of names that a reader uses.
+    known_names: set[str]
+
+
 def find_header(data: bytes, delimiters: str, schema: RowSchema) -> Header:
-    """Return the header in data, the start of a file."""
+    """Return the header in data, the start of a file. Raises InvalidInputError unless one line fits."""
     csv.field_size_limit(sys.maxsize)
-    lines = data.splitlines(keepends=True)
-    candidates, label_names = [], {"label", *schema.column_names}
-    for index in range(min(len(lines), MAX_HEADER_LINE_NUMBER)):
-        for delimiter in delimiters:
-            names, line_count = _parse_names(lines[index : index + MAX_HEADER_LINE_NUMBER], delimiter)
-            name_set = {normalize_column_name(name, schema) for name in names} - {""}
-            if find_text_names(name_set, schema):
-                candidates.append((name_set, index, line_count, delimiter, names))
-        if candidates and label_names & candidates[-1][0]:
-            break
-    if not candidates:
+    lines = data.splitlines(keepends=True)[:INSPECTED_LINE_COUNT]
+    candidates, title = _list_candidates(lines, delimiters, schema), None
+    while (header := next(candidates, None)) and _is_title(header, lines):
+        title = header
+    if not header:
         raise InvalidInputError(
-            f"none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the column 'text'"
+            f"line {title.line_index + 1} could be a header with one column, or the title of a table; name "
+            "the table's column 'text', or put double quotes around each text"
+            if title
+            else f"none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the column 'text'"
             + describe_text_names(schema)
         )
-    # A line without "label" before one with it is a title, unless it has other names of that header.
-    labelled = next((each for each in candidates if label_names & each[0]), candidates[0])
-    first = candidates[0]
-    _, index, line_count, delimiter, names = (
-        first if len(first[0]) > 1 and first[0] < labelled[0] else labelled
-    )
+    _require_no_other_header(header, candidates, lines)
+    index, line_count, delimiter, names, *_ = header
     try:
         text_name = names[dict(find_columns(names, schema))["text"]]
     except InvalidInputError as error:
@@ -71,12 +79,67 @@ def find_header(data: bytes, delimiters: str, schema: RowSchema) -> Header:
     return Header(start, end, delimiter, names, _is_quoted(data[start:end], text_name))
 
 
+def _list_candidates(lines: list[bytes], delimiters: str, schema: RowSchema) -> Iterator[_Candidate]:
+    for index in range(min(len(lines), MAX_HEADER_LINE_NUMBER)):
+        readings = []
+        for delimiter in delimiters:
+            cells, line_count = _parse_names(lines[index : index + MAX_HEADER_LINE_NUMBER], delimiter)
+            names = {normalize_column_name(cell, schema) for cell in cells} - {""}
+            if text_names := find_text_names(names, schema):
+                known_names = names & {*text_names, *COLUMN_NAMES, *schema.column_names}
+                readings.append(_Candidate(index, line_count, delimiter, cells, names, known_names))
+        if readings:
+            yield max(readings, key=lambda each: len(each.known_names))
+
+
+def _is_title(candidate: _Candidate, lines: list[bytes]) -> bool:
+    """Return whether candidate has one cell, but most lines after it have one larger number of cells."""
+    if len(normalize_names(candidate.cells)) > 1:
+        return False
+    for delimiter in DELIMITERS:
+        rows = _split_lines(lines[candidate.line_index + candidate.line_count :], delimiter)
+        for cell_count, row_count in collections.Counter(map(len, rows)).most_common(1):
+            if cell_count > 1 and 2 * row_count > len(rows) and any(any(row[1:]) for row in rows):
+                return True
+    return False
+
+
+def _require_no_other_header(header: _Candidate, later: Iterator[_Candidate], lines: list[bytes]) -> None:
+    """A row can have a column's name as a value, and so can a note above the table."""
+    number, cell_count = header.line_index + 1, len(normalize_names(header.cells))
+    if cell_count > len(header.known_names):
+        for row in _split_lines(lines[: header.line_index], header.delimiter):
+            if len(normalize_names(row)) >= cell_count and sum(map(bool, row)) > 1:
+                raise InvalidInputError(
+                    f"line {number} could be the header, or a row under an earlier one; remove the lines "
+                    "above the header, and name the column of the texts 'text'"
+                )
+    for other in later if len(header.known_names) == 1 else ():
+        # The header of an appended file can add columns.
+        is_extension = len(header.names) > 1 and header.names <= other.names
+        if len(other.known_names) > 1 and not is_extension and all(map(_NAME_PATTERN.fullmatch, other.names)):
+            raise InvalidInputError(
+                f"line {number} and line {other.line_index + 1} could both be the header; remove the lines "
+                "above the header, or save each table in a file of its own"
+            )
+
+
+def _split_lines(lines: list[bytes], delimiter: str) -> list[list[str]]:
+    """Return the nonblank rows. An escaped delimiter is text, and so is punctuation before a space."""
+    texts = (decode_line(line).replace(f"\\{delimiter}", " ") for line in lines)
+    if delimiter != "\t":
+        texts = (text.replace(f"{delimiter} ", " ") for text in texts)
+    rows = ([cell.strip() for cell in row] for row in csv.reader(texts, delimiter=delimiter))
+    return list(filter(any, rows))
+
+
 def find_later_headers(data: bytes, delimiter: str, header: Sequence[str], schema: RowSchema) -> list[Header]:
     """Return the lines of data that look like a header other than header, even within a quoted cell."""
     current_names = normalize_names(header)
     known_names = {*current_names, *COLUMN_NAMES} - {""}
     columns = find_columns(tuple(header), schema)
     text_name = header[dict(columns)["text"]]
+    text_names = "text", normalize_column_name(text_name)
     headers: list[Header] = []
     # By name and index, the lines that have this one sign of a header. None stands for a row.
     weak_headers: dict[tuple[str, int], dict[bytes, Header | None]] = collections.defaultdict(dict)
@@ -92,8 +155,8 @@ def find_later_headers(data: bytes, delimiter: str, header: Sequence[str], schem
         candidate = Header(start, start + len(line), separator, (), _is_quoted(line, text_name))
         if has_only_names and 2 * known_count >= max(4, min(len(names), len(current_names))):
             with contextlib.suppress(InvalidInputError):
-                find_columns(cells, schema)
-                candidate = candidate._replace(names=cells)
+                if _can_replace_header(cells, header, schema):
+                    candidate = candidate._replace(names=cells)
             headers.append(candidate)
         elif (
             # A header can continue the last line of a file that is truncated or has no final line break.
@@ -104,18 +167,41 @@ def find_later_headers(data: bytes, delimiter: str, header: Sequence[str], schem
             or any(map(_ID_NAME_PATTERN.fullmatch, own_names))
         ):
             headers.append(candidate)
-        elif "text" in names and (
-            known_count > 1 or "label" not in current_names or len(cells) != len(header)
+        elif (name := next((each for each in text_names if each in names), None)) and (
+            known_count > 1 or len(cells) != len(header) or not _has_repeated_label(data, cells, columns)
         ):
-            weak_headers["text", names.index("text")].setdefault(line, candidate if has_only_names else None)
+            # A column's name can be a sentence, such as the question of a form.
+            has_shape = separator == delimiter and len(cells) == len(header)
+            is_possible = has_only_names or (has_shape and not any(map(str.isdecimal, names)))
+            weak_headers["text", names.index(name)].setdefault(line, candidate if is_possible else None)
         elif name := min(own_names & {"label", "task"}, default=None):
             weak_headers[name, names.index(name)].setdefault(line, candidate if has_only_names else None)
     # One shared name does not prove a header, and a column can have that value in many different rows.
     for name, index in columns:
-        if name in COLUMN_NAMES:
+        if name in (*COLUMN_NAMES, "text_pair"):
             weak_headers.pop(("text", index), None)
     headers += [each for lines in weak_headers.values() if len(lines) == 1 for each in lines.values() if each]
     return sorted(headers)
+
+
+def _can_replace_header(cells: tuple[str, ...], header: Sequence[str], schema: RowSchema) -> bool:
+    """Return False if cells could be a row with names as its values, after which another column would train.
+
+    Raises InvalidInputError if cells is no header.
+    """
+    columns, current_columns = (dict(find_columns(tuple(each), schema)) for each in (cells, header))
+    names, current_names = (set(normalize_names(each)) for each in (cells, header))
+    return (
+        all(columns.get(name) == current_columns.get(name) for name in ("text", "text_pair"))
+        or "label" in columns
+        or len(cells) != len(header)
+        or names == current_names
+    )
+
+
+def _has_repeated_label(data: bytes, cells: Sequence[str], columns: Sequence[tuple[str, int]]) -> bool:
+    """A label that occurs elsewhere in data is no column's name."""
+    return any(name == "label" and data.count(cells[index].encode()) > 1 for name, index in columns)
 
 
 def normalize_names(names: Sequence[str]) -> list[str]:

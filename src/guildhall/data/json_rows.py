@@ -6,7 +6,7 @@ import re
 from collections.abc import Iterator
 from typing import BinaryIO
 
-from guildhall.data.label_studio import convert_task
+from guildhall.data import label_studio, version_5_rows
 from guildhall.data.rows import (
     JSON_DECODER,
     MAX_ROW_BYTES,
@@ -18,7 +18,7 @@ from guildhall.data.rows import (
     find_columns,
 )
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import READER_VERSION, RowSchema
+from guildhall.formats.indexes import RowSchema
 
 ARRAY_START_PATTERN = re.compile(rb"(?:\xef\xbb\xbf)?\s*+\[\s*+\{")
 
@@ -40,7 +40,7 @@ def parse_json_line(line: str, schema: RowSchema, reader_version: int) -> Values
     return _select_values(pairs, schema, reader_version)
 
 
-def read_array(stream: BinaryIO, schema: RowSchema) -> Iterator[Record]:
+def read_array(stream: BinaryIO, schema: RowSchema, reader_version: int) -> Iterator[Record]:
     """Yield the elements of the array with which stream begins, and hold little more than one in memory."""
     reader = io.TextIOWrapper(stream, "utf-8", "surrogateescape")
     text = reader.read(READ_SIZE)
@@ -63,7 +63,7 @@ def read_array(stream: BinaryIO, schema: RowSchema) -> Iterator[Record]:
         if text.find(NUL_RUN.decode(), start, end) >= 0:
             yield NUL_RUN_PROBLEM, end - start
         elif isinstance(element, tuple):
-            yield _select_values(element, schema, READER_VERSION), end - start
+            yield _select_values(element, schema, reader_version), end - start
         else:
             yield "expected a JSON object", end - start
         position, separator = match.end(), match[1]
@@ -78,4 +78,5 @@ def _select_values(
         columns = find_columns(tuple([key for key, _ in pairs]), schema, reader_version)
         return {name: pairs[index][1] for name, index in columns}
     except InvalidInputError as error:
+        convert_task = (label_studio if reader_version >= 5 else version_5_rows).convert_task
         return (reader_version >= 4 and convert_task(dict(pairs), schema)) or str(error)

@@ -59,6 +59,11 @@ class NameIndex:
         """Return whether name matches by its spelling, and not only as a number."""
         return len(name) <= self._max_length and _normalize_name(name) in self._normalized_indexes
 
+    def is_prefix(self, name: str) -> bool:
+        """Return whether name is the start of a longer name."""
+        prefix = _normalize_name(name)
+        return any(each.startswith(prefix) and each != prefix for each in self._normalized_indexes)
+
     def require_unambiguous_number(self, number: float | Decimal) -> None:
         """A value of a numeric type has no spelling that could distinguish "1.1" from "1.10"."""
         if len(indexes := self._number_indexes.get(float(number), [])) > 1:

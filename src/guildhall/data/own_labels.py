@@ -14,16 +14,21 @@ from msgspec.structs import replace
 
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task
 from guildhall.config import DialectSetting
-from guildhall.data.annotations import apply_annotations, require_one_text
+from guildhall.data.annotations import (
+    merge_columns,
+    require_no_reference,
+    require_one_text,
+    require_present_text,
+)
 from guildhall.data.batch import FITTED_ROW, MEASURED_ROW, Batch, Indexes
 from guildhall.data.cells import convert_to_string, get_text
 from guildhall.data.documents import Example, RejectedRowError
 from guildhall.data.examples import ExampleParser, describe_location, encode_documents
-from guildhall.data.formats import parse_rows, read_chunks, select_dialect
+from guildhall.data.formats import Chunk, parse_rows, read_chunks, select_dialect
 from guildhall.data.paths import require_data_files
 from guildhall.data.readers.base import fold_text
 from guildhall.data.readers.labels import get_single_label
-from guildhall.data.rows import Values
+from guildhall.data.rows import UNTERMINATED_ROW_PROBLEM, Values
 from guildhall.data.synthetic import UNLABELLED_CLASS_COUNT, create_probe
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import READER_VERSION, FileLayout
@@ -93,7 +98,7 @@ def stream_own_examples(path: Path, spec: ModelSpec, dialect: DialectSetting = "
     Raises InvalidInputError, with the file and line, at the first invalid row.
     """
     parser = ExampleParser(_create_spec(spec, ("0", "1")))
-    example_count = 0
+    labels: set[bytes] = set()
     for file in require_data_files([path]):
         location, dialect_name = "", select_dialect(file, dialect)
         try:
@@ -103,12 +108,13 @@ def stream_own_examples(path: Path, spec: ModelSpec, dialect: DialectSetting = "
                 for _, line_index, values in parse_rows(chunk.content, chunk.layout):
                     location = f"{describe_location(layout, line_count + line_index + 1)}: "
                     if example := _read_example(chunk.layout, values):
-                        example_count += 1
+                        _require_whole_row(chunk, example, labels)
+                        labels.add(fold_text(example.label))
                         yield example
                 location, line_count = "", line_count + chunk.count_lines()
         except InvalidInputError as error:
             raise InvalidInputError(f"{file}: {location}{error}") from None
-    if not example_count:
+    if not labels:
         raise InvalidInputError(f"{path}: has no examples")
 
 
@@ -128,16 +134,25 @@ def _read_example(layout: FileLayout, values: Values | str) -> Example | None:
     """Return None for a row that its annotator rejected."""
     if isinstance(values, str):
         raise InvalidInputError(values)
-    columns = {**layout.partition_values, **values}
     try:
-        apply_annotations(columns, layout.class_names)
+        columns = merge_columns(layout, values)
     except RejectedRowError:
         return None
     require_one_text(columns)
     label = convert_to_string(get_single_label(columns, READER_VERSION), "label")
     example = Example(get_text(columns), convert_to_string(columns.get("task"), "task"), label)
+    require_no_reference(example.text, columns)
+    require_present_text(layout, columns)
     _validate_example(example)
     return example
+
+
+def _require_whole_row(chunk: Chunk, example: Example, earlier_labels: set[bytes]) -> None:
+    """Only the earlier rows show which labels exist."""
+    label = fold_text(example.label)
+    is_whole = {each for each in earlier_labels if each.startswith(label)} == {label}
+    if any(name != "label" or not is_whole for name in chunk.list_unterminated_columns()):
+        raise InvalidInputError(UNTERMINATED_ROW_PROBLEM)
 
 
 def _create_spec(spec: ModelSpec, labels: tuple[str, ...]) -> ModelSpec:

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from guildhall.accounting.records import compute_sha256
 from guildhall.data.formats import FORMATS, find_format, find_unreadable_codec
+from guildhall.data.manifests import ManifestReader, is_metadata_file
 from guildhall.data.tables import TableFinder
 from guildhall.errors import InvalidInputError
 
@@ -30,8 +31,9 @@ _TRASH_NAMES = frozenset(
 # In data_directory, an empty file for each path that has existed although its name could be a pattern.
 _LITERAL_PATHS_DIRECTORY = "literal-paths"
 # Hugging Face datasets saves its rows under such names. Its other Arrow files are caches of earlier rows.
-_SAVED_ARROW_PATTERN = re.compile(r"data-\d+-of-\d+\.arrow")
-_SAVED_METADATA_NAMES = frozenset(("dataset_info.json", "state.json"))
+_SAVED_ARROW_PREFIX = "data-"
+# Deleted files or a class of texts can be in a directory with one of these names, in lower case.
+_POSSIBLE_TRASH_NAMES = ("trash", "deleted items")
 _WILDCARD = re.compile(r"[*?]")
 _WILDCARD_OR_RANGE = re.compile(r"[*?]|\[!?(?:\w-\w)+\]")
 
@@ -50,7 +52,7 @@ def list_data_files(paths: Sequence[Path], data_directory: Path | None = None) -
     The files of a table format are left out, and the table is listed as a problem. No path that
     record_literal_paths has recorded in data_directory is a pattern.
     """
-    listing = FileListing()
+    listing, manifests = FileListing(), ManifestReader()
     for path in paths:
         file_count = len(listing.files)
         if os.path.isfile(path):
@@ -66,7 +68,9 @@ def list_data_files(paths: Sequence[Path], data_directory: Path | None = None) -
             expanded_names = set(match.parts) - set(path.parts)
             if any(map(_is_ignored_name, expanded_names)):
                 continue
-            if path.suffix == ".arrow" and os.path.isfile(match):
+            if trash_name := next((each for each in expanded_names if _may_be_trash(each)), None):
+                _report_trash(listing, Path(*match.parts[: match.parts.index(trash_name) + 1]).absolute())
+            elif path.suffix == ".arrow" and os.path.isfile(match) and not manifests.is_cache(match):
                 listing.files.append(match.absolute())
             else:
                 _add_path(listing, match.absolute(), ancestors=())
@@ -79,7 +83,11 @@ def list_data_files(paths: Sequence[Path], data_directory: Path | None = None) -
                 cause += "or as a range in a path that has one"
             listing.problems.append(f"{path}: {cause}")
     finder = TableFinder()
-    table_problems = {file: finder.find_problem(file) for file in listing.files}
+    current_files = [file for file in listing.files if not manifests.is_replaced(file)]
+    listing.ignored_count += len(listing.files) - len(current_files)
+    table_problems = {
+        file: finder.find_problem(file) or manifests.find_problem(file) for file in current_files
+    }
     listing.files = [file for file, problem in table_problems.items() if problem is None]
     listing.problems[:0] = dict.fromkeys(filter(None, table_problems.values()))
     return listing
@@ -132,12 +140,22 @@ def _is_ignored_name(name: str) -> bool:
     return name.lower().startswith(_IGNORED_PREFIXES + _TRASH_PREFIXES) or name.lower() in _TRASH_NAMES
 
 
+def _may_be_trash(name: str) -> bool:
+    return name.lower() in _POSSIBLE_TRASH_NAMES
+
+
+def _report_trash(listing: FileListing, directory: Path) -> None:
+    problem = f"{directory}: left out, because it may hold deleted files; to use it, rename it"
+    if problem not in listing.problems:
+        listing.problems.append(problem)
+
+
 def _is_data_file(path: Path) -> bool:
     """One with an unreadable compression counts, so that it is refused by name, unless it was extracted."""
-    if path.name in _SAVED_METADATA_NAMES and any(glob.iglob("data-*.arrow", root_dir=path.parent)):
+    if is_metadata_file(path):
         return False
     if file_format := find_format(path):
-        return file_format != "arrow" or bool(_SAVED_ARROW_PATTERN.fullmatch(path.name))
+        return file_format != "arrow" or path.name.startswith(_SAVED_ARROW_PREFIX)
     extracted_path = path.with_suffix("")
     return bool(find_unreadable_codec(path) and find_format(extracted_path)) and not extracted_path.exists()
 
@@ -183,5 +201,7 @@ def _add_path(listing: FileListing, path: Path, ancestors: tuple[Path, ...]) -> 
             listing.problems.append(f"{path}: {error.strerror}")
             return
         for name in names:
-            if not _is_ignored_name(name):
+            if _may_be_trash(name) and os.path.isdir(path / name):
+                _report_trash(listing, path / name)
+            elif not _is_ignored_name(name):
                 _add_path(listing, path / name, (*ancestors, directory))

@@ -25,10 +25,15 @@ OTHER_LABEL_NAMES = (
     "accept",
     *LABEL_SPELLING_NAMES,
 )
-QUALIFIER_NAMES = ("answer", *SECOND_TEXT_NAMES, *OTHER_LABEL_NAMES)
+# Prodigy and Label Studio add these to an annotated row. Reader version 4 ignored them.
+TOOL_NAMES = ("_view_id", "annotation_id")
+QUALIFIER_NAMES = ("answer", *SECOND_TEXT_NAMES, *OTHER_LABEL_NAMES, *TOOL_NAMES)
 # A crash or an unfinished copy leaves such runs in place of parts of rows.
 NUL_RUN = b"\0" * 4
 NUL_RUN_PROBLEM = "has a run of NUL bytes, so the file may be damaged"
+UNTERMINATED_ROW_PROBLEM = (
+    "no line break ends the last row, so it may be incomplete; if it is whole, append one"
+)
 # Thai, Lao, Burmese, Khmer, Japanese and Chinese have no spaces between words. Stored tokens depend on this.
 UNSPACED_LETTERS = r"\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3400-\u9fff\U00020000-\U0003ffff"
 # Pairs preserve duplicate keys. Unlike msgspec, this decoder accepts NaN, which Python's encoder writes.
@@ -60,7 +65,7 @@ def find_columns(
             for key in text_keys.get(name, name), name:
                 if indexes.setdefault(key, index) != index:
                     raise InvalidInputError(f"has more than one {name!r} column")
-        elif name in QUALIFIER_NAMES and reader_version >= 4:
+        elif name in QUALIFIER_NAMES and reader_version >= (5 if name in TOOL_NAMES else 4):
             indexes.setdefault(name, index)
     if "text" not in indexes:
         raise InvalidInputError(f"has no 'text' column{describe_text_names(schema)}")

@@ -5,11 +5,20 @@ import re
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
-from guildhall.data.cells import convert_to_mapping, convert_to_string
-from guildhall.data.documents import Span
+from guildhall.data.cells import convert_to_mapping, convert_to_string, has_content
+from guildhall.data.documents import RejectedRowError, Span
 from guildhall.data.words import is_mark, is_within_word
 from guildhall.errors import InvalidInputError
 
+SPAN_KEYS = ("start", "end", "start_offset", "end_offset", "label", "labels", "type", "text", "answer")
+# These say who or what made a span. Any other key, such as "negated", could change its meaning.
+IGNORED_SPAN_KEYS = (
+    *("id", "token_start", "token_end", "source", "score", "confidence", "pattern", "priority", "rank"),
+    *("input_hash", "_input_hash", "_task_hash", "kb_id", "user", "user_id", "annotator", "comment", "note"),
+    *("created_at", "updated_at"),
+)
+
+_KNOWN_SPAN_KEYS = frozenset((*SPAN_KEYS, *IGNORED_SPAN_KEYS))
 _TAG_PATTERN = re.compile(r"([BIESLUM])(?:[-_](.+))?")
 _ASTRAL_PATTERN = re.compile(r"[\U00010000-\U0010ffff]")
 _CRLF_PATTERN = re.compile(r"\r\n")
@@ -52,6 +61,22 @@ def convert_tags(
             is_open = prefix in "BIM"
         start = end + 1
     return " ".join(tokens), spans
+
+
+def require_accepted_spans(items: list[Any]) -> None:
+    """The words of a span that its annotator rejected may be another entity, so they are not outside one."""
+    for number, fields in enumerate(map(convert_to_mapping, items), 1):
+        if not fields:
+            continue
+        if has_content(answer := fields.get("answer")) and str(answer).strip().lower() != "accept":
+            raise RejectedRowError(
+                f"span {number} has an answer other than 'accept', so the row is incomplete"
+            )
+        if any(has_content(fields[key]) for key in fields.keys() - _KNOWN_SPAN_KEYS):
+            raise InvalidInputError(
+                f"span {number} has an unknown key, which may withdraw or qualify it; keep only 'start', "
+                "'end' and 'label'"
+            )
 
 
 def parse_spans(items: list[Any], find_type: Callable[[str], int]) -> list[ExportedSpan]:
@@ -107,6 +132,14 @@ def locate_spans(text: str, spans: list[ExportedSpan], has_code_points: bool, is
     if not fitting_readings:
         raise errors[0]
     return list(fitting_readings.pop())
+
+
+def require_whole_words(text: str, spans: Sequence[Span]) -> None:
+    """text is an unquoted cell that begins with a space, which its writer may have added as padding."""
+    if any(is_within_word(text, offset) for start, end, _ in spans for offset in (start, end)):
+        raise InvalidInputError(
+            "text begins with a space, and with it a span cuts a word; put double quotes around the text"
+        )
 
 
 def normalize_spans(text: str, spans: Sequence[Span]) -> tuple[str, tuple[Span, ...]]:

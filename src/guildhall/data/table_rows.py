@@ -1,6 +1,7 @@
 """The rows of a CSV or TSV chunk. A row is used only if all dialects that its file may have agree on it."""
 
 import bisect
+import re
 from collections.abc import Iterator, Sequence
 
 from guildhall.data.delimited import (
@@ -19,19 +20,21 @@ from guildhall.data.dialects import (
 )
 from guildhall.data.headers import normalize_names
 from guildhall.data.rows import NUL_RUN_PROBLEM, Row, Values, count_line_breaks, find_columns
-from guildhall.formats.indexes import FileLayout
+from guildhall.formats.indexes import READER_VERSION, FileLayout
 
 _QUOTING_ADVICE = "put double quotes around a cell that has a delimiter, line break or quote"
+# A surrogate that no decoded text has.
+_INDENT_MARK = "\ud800"
 
 # The start and end offsets of a record, its line index, and what Row has. None for a line without a row.
 _ParsedRecord = tuple[int, int, int, Values | str | None]
 
 
-def parse_table(data: bytes, layout: FileLayout) -> Iterator[Row]:
+def parse_table(data: bytes, layout: FileLayout, reader_version: int = READER_VERSION) -> Iterator[Row]:
     """Yield the rows of a chunk, or of any of its ranges between two end offsets."""
     names = list_active_dialects(layout)
     dialects = dict.fromkeys(simplify_dialects(names, data).values())
-    readings = {dialect: _parse_records(data, dialect, layout) for dialect in dialects}
+    readings = {dialect: _parse_records(data, dialect, layout, reader_version) for dialect in dialects}
     records = readings.pop(next(iter(dialects)))
     if readings:
         settings = ", ".join(dict.fromkeys(name.removesuffix("-enclosed") for name in names))
@@ -45,8 +48,12 @@ def parse_table(data: bytes, layout: FileLayout) -> Iterator[Row]:
             yield min(end, len(data)), line_index, values
 
 
-def _parse_records(data: bytes, dialect: Dialect, layout: FileLayout) -> list[_ParsedRecord]:
-    columns, header = find_columns(layout.header, layout.schema), normalize_names(layout.header)
+def _parse_records(
+    data: bytes, dialect: Dialect, layout: FileLayout, reader_version: int
+) -> list[_ParsedRecord]:
+    columns = find_columns(layout.header, layout.schema, reader_version)
+    header = normalize_names(layout.header)
+    has_offsets = reader_version >= 5 and "spans" in layout.schema.column_names and len(columns) > 1
     text_index = dict(columns)["text"]
     # Only a model with a task for pairs uses the second text.
     pair_index = dict(columns).get("text_pair", text_index) if layout.schema.text_names else text_index
@@ -83,6 +90,8 @@ def _parse_records(data: bytes, dialect: Dialect, layout: FileLayout) -> list[_P
                 values = {name: cells[index] for name, index in columns}
                 if "\r" in text or "\r" in cells[pair_index]:
                     _normalize_line_breaks(values, layout)
+                if has_offsets and (indent := _find_indent(data[start:end], dialect, layout, text_index)):
+                    values |= {"original_text": indent + text, "has_indent": True}
                 if layout.languages:
                     values["translation"] = tuple(zip(layout.languages, (text, cells[1]), strict=True))
         results.append((start, end, line_index, values))
@@ -99,6 +108,17 @@ def _normalize_line_breaks(values: Values, layout: FileLayout) -> None:
         values["original_text"] = values["text"]
     for name in values.keys() & ("text", "text_pair"):
         values[name] = str(values[name]).replace("\r\n", "\n").replace("\r", "\n")
+
+
+def _find_indent(record: bytes, dialect: Dialect, layout: FileLayout, index: int) -> str:
+    """Return the spaces that parse_cells skips at the start of an unquoted cell. Offsets count them."""
+    text, delimiter = record.decode(errors="surrogateescape").removeprefix("\ufeff"), layout.delimiter
+    if not (f"{delimiter} " in text if index else text.startswith(" ")):
+        return ""
+    lookahead = '(?!")' if dialect.has_quoting else ""
+    marked = re.sub(rf"(?<![^{re.escape(delimiter)}])( ++){lookahead}", rf"{_INDENT_MARK}\1", text)
+    cell = next(parse_cells([marked], dialect, delimiter))[index]
+    return " " * (len(cell[1:]) - len(cell[1:].lstrip(" "))) if cell.startswith(_INDENT_MARK) else ""
 
 
 def _has_label_after_text(cells: list[str], columns: Sequence[tuple[str, int]]) -> bool:
@@ -176,7 +196,7 @@ def _is_equal(values: Values, other: Values | str | None) -> bool:
     return values == other or (
         isinstance(other, dict)
         and all(
-            str(value).replace('"', "").strip() == str(other[name]).replace('"', "").strip()
+            name in other and str(value).replace('"', "").strip() == str(other[name]).replace('"', "").strip()
             for name, value in values.items()
         )
     )

@@ -14,6 +14,13 @@ TABLE_MARKERS = {
     "Spark Structured Streaming": ("_spark_metadata",),
     "Databricks transactional": ("_committed_[0-9]*",),
 }
+# Keys in the metadata of a Parquet file, which identify it even if the table's own metadata is elsewhere.
+TABLE_FOOTER_KEYS = {
+    b"iceberg.schema": "Apache Iceberg",
+    b"hoodie_min_record_key": "Apache Hudi",
+    b"hoodie_bloom_filter_type_code": "Apache Hudi",
+    b"org.apache.hudi.bloomfilter": "Apache Hudi",
+}
 
 
 class TableFinder:

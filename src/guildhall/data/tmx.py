@@ -12,7 +12,7 @@ from typing import BinaryIO, TextIO
 from xml.etree.ElementTree import Element, TreeBuilder
 from xml.parsers import expat
 
-from guildhall.data.rows import MAX_ROW_BYTES, READ_SIZE, Record, Values
+from guildhall.data.rows import MAX_ROW_BYTES, READ_SIZE, UNSPACED_LETTERS, Record, Values
 from guildhall.errors import InvalidInputError
 
 # By the first bytes of a file, which are a byte order mark or "<".
@@ -35,6 +35,15 @@ _MARKUP_PATTERN = re.compile(
 _MAX_TAG_LENGTH = 64
 # The content of these is markup of the original document. A placeholder can stand for a line break.
 _CODE_REPLACEMENTS = {"bpt": "", "ept": "", "it": "", "ut": "", "ph": " ", "x": " ", "bx": "", "ex": ""}
+# The type or the content of a code that separates words, and of one that does not.
+_BREAK_CODE_PATTERN = re.compile(
+    r"(?i)\A(?:x-)?(?:lb|pb|cb|br|tab)\Z|<(?:\w+:)?(?:br|tab)\b|</?(?:p|li|div|td)[\s>]|\\(?:line|par|tab)\b"
+)
+_HYPHENATION_CODE_PATTERN = re.compile(r"(?i)soft-?hyphen|&shy;|\\-")
+# XML forbids these characters, so they can stand for the replacement of an unpaired code of another type.
+_UNKNOWN_CODES = {"ut": "\0", "ph": "\1", "x": "\1"}
+_LETTER = rf"[^\W{UNSPACED_LETTERS}]"
+_CODE_IN_WORD_PATTERN = re.compile(rf"[\0\1](?<={_LETTER}.)[\0\1]*+{_LETTER}")
 
 
 def find_encoding(data: bytes) -> str:
@@ -50,11 +59,11 @@ def find_encoding(data: bytes) -> str:
     return encoding
 
 
-def read_units(stream: BinaryIO, encoding: str) -> Iterator[Record]:
+def read_units(stream: BinaryIO, encoding: str, reader_version: int) -> Iterator[Record]:
     errors = "surrogatepass" if encoding.startswith(("utf-16", "utf-32")) else "surrogateescape"
     try:
         for unit in _split_units(io.TextIOWrapper(stream, encoding, errors)):
-            yield _parse_unit(unit), len(unit)
+            yield _parse_unit(unit, reader_version), len(unit)
     except UnicodeError:
         raise InvalidInputError(f"is truncated, or is not valid {encoding}") from None
 
@@ -86,7 +95,7 @@ def _split_units(stream: TextIO) -> Iterator[str]:
         raise InvalidInputError("is truncated or is not TMX: it lacks </tmx> after its last <tu> element")
 
 
-def _parse_unit(unit: str) -> Values | str:
+def _parse_unit(unit: str, reader_version: int) -> Values | str:
     # Without namespace processing, a tool's prefixed attributes need no declaration.
     parser, builder = expat.ParserCreate(), TreeBuilder()
     parser.StartElementHandler, parser.EndElementHandler = builder.start, builder.end
@@ -94,7 +103,7 @@ def _parse_unit(unit: str) -> Values | str:
     try:
         parser.Parse(unit, True)
         variants = [
-            (variant.get("xml:lang") or variant.get("lang") or "", _get_text(segment))
+            (variant.get("xml:lang") or variant.get("lang") or "", _get_text(segment, reader_version))
             for variant in builder.close().iterfind("tuv")
             for segment in variant.iterfind("seg")
         ]
@@ -106,11 +115,26 @@ def _parse_unit(unit: str) -> Values | str:
         return "has bytes that are invalid in the file's encoding; save it as UTF-8 or UTF-16"
     except RecursionError:
         return "has inline elements that are nested too deeply"
-    translation = tuple((language, " ".join(text.split())) for language, text in variants)
+    if any(_CODE_IN_WORD_PATTERN.search(text) for _, text in variants if "\0" in text or "\1" in text):
+        return (
+            "has an inline code between two letters, which may or may not separate words; put a space beside "
+            "it, or remove it"
+        )
+    translation = tuple(
+        (language, " ".join(text.replace("\0", "").replace("\1", " ").split())) for language, text in variants
+    )
     return {"text": translation, "translation": translation}
 
 
-def _get_text(element: Element) -> str:
-    if element.tag in _CODE_REPLACEMENTS:
+def _get_text(element: Element, reader_version: int) -> str:
+    if element.tag not in _CODE_REPLACEMENTS:
+        parts = (_get_text(child, reader_version) + (child.tail or "") for child in element)
+        return (element.text or "") + "".join(parts)
+    if reader_version < 5:
         return _CODE_REPLACEMENTS[element.tag]
-    return (element.text or "") + "".join(_get_text(child) + (child.tail or "") for child in element)
+    descriptions = element.get("type", ""), element.text or ""
+    if any(map(_BREAK_CODE_PATTERN.search, descriptions)):
+        return " "
+    if any(map(_HYPHENATION_CODE_PATTERN.search, descriptions)):
+        return ""
+    return _UNKNOWN_CODES.get(element.tag, "")

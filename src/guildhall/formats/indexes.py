@@ -23,7 +23,8 @@ GENERATION_BYTES = 16
 # was indexed, so its blocks must be parsed by the same rules. Version 2 compares numeric names by value.
 # Version 3 refuses rows with NUL bytes, and changes where some quoted CSV fields end.
 # Version 4 reads a CSV file in one dialect, and honors later headers, class names and rejections.
-READER_VERSION = 4
+# Version 5 uses a row only if it has one interpretation; see journal/one-interpretation-per-row.md.
+READER_VERSION = 5
 TAIL_BYTES = 1 << 20
 # Both ends are exclusive and relative to the segment. checksum is the CRC-32 of the block's bytes.
 BLOCK_DTYPE = np.dtype([("byte_end", "<u4"), ("passage_end", "<u4"), ("checksum", "<u4")])
@@ -43,8 +44,10 @@ class RowSchema(msgspec.Struct, frozen=True, array_like=True, cache_hash=True):
     column_names: tuple[str, ...] = ()
     # Each is one name that replaces "text", or two that replace "text" and "text_pair".
     text_names: tuple[tuple[str, ...], ...] = ()
-    # What a .txt or .tsv file may turn out to be.
+    # What a .txt or .tsv file may turn out to be. A line of prose has no length limit.
     formats: tuple[Literal["conll", "pair-table", "prose"], ...] = ()
+    # In casefolded form. Empty before reader version 5.
+    entity_types: tuple[str, ...] = ()
 
 
 class FileLayout(msgspec.Struct, frozen=True, array_like=True):
@@ -69,6 +72,8 @@ class FileLayout(msgspec.Struct, frozen=True, array_like=True):
     # Of a TMX file.
     encoding: str = ""
     list_types: ListTypes = ()
+    # The start, the end and the CRC-32 of the bytes that name the columns. None before reader version 5.
+    header_range: tuple[int, int, int] | None = None
 
     @property
     def is_addressed_by_row(self) -> bool:
@@ -100,6 +105,8 @@ class RowCounts(msgspec.Struct, frozen=True, array_like=True):
     too_long: int = 0
     # Passages with an entity that has no target, because it begins or ends within a word.
     unaligned: int = 0
+    # Valid rows with Document.may_have_target. 0 before reader version 5.
+    unnamed: int = 0
 
     def __add__(self, other: "RowCounts") -> "RowCounts":
         return RowCounts(*(getattr(self, name) + getattr(other, name) for name in self.__struct_fields__))

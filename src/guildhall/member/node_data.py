@@ -10,8 +10,6 @@ import weakref
 from collections.abc import Iterator
 from pathlib import Path
 
-import numpy as np
-
 from guildhall.accounting.control.quotas import DIGEST_SEPARATOR
 from guildhall.config import AgentConfig, FileSource
 from guildhall.data.examples import Document, stream_documents
@@ -21,9 +19,9 @@ from guildhall.data.index.changes import DatasetChangedError
 from guildhall.data.index.indexer import Indexer
 from guildhall.data.index.relocation import relocate_files
 from guildhall.data.index.report import create_progress_reporter, require_samples
-from guildhall.data.kinds import group_rows
 from guildhall.data.paths import list_data_files
 from guildhall.data.sources import Dataset, open_dataset
+from guildhall.data.token_counts import measure_mean_token_count
 from guildhall.data.version_1_index import Version1Dataset, write_version_1_indexes
 from guildhall.errors import GuildhallError, InvalidInputError, PermissionDeniedError
 from guildhall.formats.indexes import CATALOG_FILE
@@ -43,6 +41,15 @@ def open_catalog(config: AgentConfig) -> Catalog:
     return Catalog(
         source.paths, config.model, directory, dialect=source.dialect, node_id=config.name, is_read_only=True
     )
+
+
+def open_readable_catalog(config: AgentConfig, process_count: int = 1) -> Catalog:
+    """Return the agent's index, or a temporary one while the agent has none that it would train on."""
+    catalog = open_catalog(config)
+    if not catalog.generation or catalog.is_outdated:
+        catalog = _create_temporary_catalog(config)
+        _update_catalog(catalog, process_count)
+    return catalog
 
 
 def index_current_files(config: AgentConfig, process_count: int = 1) -> Catalog:
@@ -97,13 +104,8 @@ def stream_left_out_rows(config: AgentConfig) -> Iterator[str]:
 def estimate_mean_token_count(catalog: Catalog) -> float:
     """Count the tokens that the encoder reads in a visit. Raises InvalidInputError if nothing is indexed."""
     require_samples(catalog)
-    size = min(catalog.sample_count, INSPECTED_SAMPLE_COUNT)
-    indexes = np.random.default_rng(0).choice(catalog.sample_count, size, replace=False)
-    batch = FileDataset(catalog, catalog.sample_count).read_batch(np.sort(indexes))
-    if not catalog.spec.has_task_heads:
-        return float(batch.lengths.mean())
-    readouts = (kind.create_readout(batch[rows], 0) for kind, rows in group_rows(catalog.spec, batch))
-    return sum(int(each.sequences.lengths.sum()) for each in readouts) / size
+    dataset = FileDataset(catalog, catalog.sample_count)
+    return measure_mean_token_count(dataset, catalog.spec, INSPECTED_SAMPLE_COUNT)
 
 
 def find_recorded_dataset(config: AgentConfig, sample_count: int, digest: str) -> Dataset | None:
@@ -111,6 +113,19 @@ def find_recorded_dataset(config: AgentConfig, sample_count: int, digest: str) -
     return next(
         (each for each in _list_candidates(config, sample_count, digest) if _has_digest(each, digest)), None
     )
+
+
+def list_indexed_datasets(config: AgentConfig, sample_count: int, digest: str) -> list[FileDataset]:
+    """Return each existing index with digest. Those of two readers can differ in what an exclusion omits."""
+    datasets = _list_indexed_candidates(config, sample_count, digest)
+    return [each for each in datasets if _has_digest(each, digest)]
+
+
+def _list_indexed_candidates(config: AgentConfig, sample_count: int, digest: str) -> Iterator[FileDataset]:
+    for catalog in _list_catalogs(config, sample_count, digest):
+        with contextlib.suppress(DatasetChangedError):
+            relocate_files(catalog, sample_count)
+            yield FileDataset(catalog, sample_count)
 
 
 def _has_digest(dataset: Dataset, digest: str) -> bool:
@@ -124,10 +139,7 @@ def _list_candidates(config: AgentConfig, sample_count: int, digest: str) -> Ite
         yield open_dataset(config.data, config.model, config.data_directory)
         return
     paths = config.data.paths
-    for catalog in _list_catalogs(config, sample_count, digest):
-        with contextlib.suppress(DatasetChangedError):
-            relocate_files(catalog, sample_count)
-            yield FileDataset(catalog, sample_count)
+    yield from _list_indexed_candidates(config, sample_count, digest)
     yield Version1Dataset(paths, config.model, config.data_directory, sample_count)
     catalog = _create_temporary_catalog(config)
     with contextlib.suppress(DatasetChangedError):
@@ -154,7 +166,10 @@ def _list_catalogs(config: AgentConfig, sample_count: int, digest: str) -> Itera
             continue
         # A digest within a segment requires parsing it, but this index may belong to another model.
         is_segment_end = any(segment.total_sample_count == sample_count for segment in catalog.segments)
-        if is_segment_end and _has_digest(FileDataset(catalog, sample_count), digest):
+        if is_segment_end:
+            if _has_digest(FileDataset(catalog, sample_count), digest):
+                yield catalog
+        elif directory.name.startswith(own.directory.name) and sample_count < catalog.sample_count:
             yield catalog
 
 

@@ -44,7 +44,7 @@ from guildhall.learning.skill_baseline import (
 )
 from guildhall.learning.update import UpdateBuilder, compute_scale
 from guildhall.learning.verdict import Verdict
-from guildhall.member.node_data import find_recorded_dataset
+from guildhall.member.node_data import find_recorded_dataset, list_indexed_datasets
 from guildhall.member.rounded_visits import repeat_visit
 from guildhall.member.step_state import StepState
 from guildhall.models.code_identity import find_code_mismatch
@@ -94,6 +94,7 @@ class UpdateRecomputer:
             raise OtherModelError(f"for the model of that step, {reason}")
         # Bounded by the sizes that the member's nodes reported and by the skills that its rules name.
         self._get_dataset = functools.cache(self._open_dataset)
+        self._get_indexed_datasets = functools.cache(self._list_indexed_datasets)
         self._get_evaluator = functools.cache(self._create_evaluator)
         # Holds the probes of a step's projection, which its rules need again.
         self._get_result = functools.lru_cache(MAX_TOTAL_RULE_COUNT)(self._evaluate_probe)
@@ -257,13 +258,25 @@ class UpdateRecomputer:
                 is_draft or visit.excluded_count > len(indexes) - len(batch)
             ):
                 version = RECORD_FORMAT.version if is_draft else step.format_version
-                return omit_tasks(dataset.read_batch(indexes, excluded_tasks, version), excluded_tasks)
+                batch = omit_tasks(dataset.read_batch(indexes, excluded_tasks, version), excluded_tasks)
+                if not is_draft and len(indexes) - len(batch) != visit.excluded_count:
+                    # The agent may have had an index with the same samples, of which it omitted fewer.
+                    others = self._get_indexed_datasets(node.node_id, node.sample_count, node.dataset_digest)
+                    batches = (
+                        omit_tasks(each.read_batch(indexes, excluded_tasks, version), excluded_tasks)
+                        for each in others
+                    )
+                    row_count = len(indexes) - visit.excluded_count
+                    return next((each for each in batches if len(each) == row_count), batch)
             return batch
         except DatasetChangedError as error:
             raise DatasetChangedError(f"{message}: {error}") from error
 
     def _open_dataset(self, node_id: str, sample_count: int, digest: str) -> Dataset | None:
         return find_recorded_dataset(self._configs[node_id], sample_count, digest)
+
+    def _list_indexed_datasets(self, node_id: str, sample_count: int, digest: str) -> list[FileDataset]:
+        return list_indexed_datasets(self._configs[node_id], sample_count, digest)
 
     def _evaluate_probe(self, state: StepState, name: str) -> ProbeResult:
         return evaluate_probe(self._get_evaluator(name), state.parent_weights)

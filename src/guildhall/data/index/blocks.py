@@ -60,6 +60,7 @@ def index_chunk(spec: ModelSpec, chunk: Chunk) -> IndexedChunk:
     passage_ends: dict[int, int] = {}
     invalid_rows: list[tuple[int, str]] = []
     task_row_counts = [0] * len(spec.tasks)
+    unnamed_count = 0
     unlabelled_count = split_count = rejected_count = long_count = unaligned_count = max_span_count = 0
     for end, line_index, result in parser.parse_chunk(chunk.content, layout):
         if isinstance(result, Document):
@@ -69,6 +70,7 @@ def index_chunk(spec: ModelSpec, chunk: Chunk) -> IndexedChunk:
             if result.spans:
                 max_span_count = max(max_span_count, len(result.spans))
             task_row_counts[result.task_index] += 1
+            unnamed_count += result.may_have_target
             for part in parts:
                 try:
                     sample_count, has_lost_target = reader.inspect_passage(part)
@@ -104,6 +106,7 @@ def index_chunk(spec: ModelSpec, chunk: Chunk) -> IndexedChunk:
             rejected_count,
             long_count,
             unaligned_count,
+            unnamed_count,
         ),
         task_row_counts=Counter(dict(enumerate(task_row_counts))),
         invalid_rows=invalid_rows[:MAX_STORED_INVALID_ROWS],

@@ -16,6 +16,7 @@ from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import (
     CATALOG_FILE,
     GENERATION_BYTES,
+    READER_VERSION,
     FileState,
     Progress,
     Segment,
@@ -91,15 +92,10 @@ class Catalog:
 
     @property
     def is_outdated(self) -> bool:
-        """Whether rows were read under another dialect setting, or by rules that gave wrong rows.
-
-        Before reader version 4, that could happen in any format but plain text. Such an index must not train.
-        """
-        earlier_file_indexes = {each.file_index for each in self.segments if each.reader_version < 4}
-        return any(
-            file_index in earlier_file_indexes
-            or state.dialect != select_dialect(Path(os.fsdecode(state.path)), self.dialect)
-            for file_index, state in self.files.items()
+        """Whether rows were read under another dialect, or by an earlier reader, so none may train."""
+        return any(each.reader_version < READER_VERSION for each in self.segments) or any(
+            state.dialect != select_dialect(Path(os.fsdecode(state.path)), self.dialect)
+            for state in self.files.values()
             if state.layout and state.layout.format != "text"
         )
 

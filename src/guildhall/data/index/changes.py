@@ -13,9 +13,8 @@ from msgspec.structs import replace
 from guildhall.data.formats import CHUNK_BYTES, parse_partition_values, read_layout
 from guildhall.data.index.catalog import Catalog, read_signature
 from guildhall.data.paths import FileListing, list_data_files
-from guildhall.data.rows import BASIC_SCHEMA
 from guildhall.errors import GuildhallError, InvalidInputError
-from guildhall.formats.indexes import FileState, Segment, Signature
+from guildhall.formats.indexes import READER_VERSION, FileState, Segment, Signature
 
 CHECK_INTERVAL_SECONDS = 2.0
 # The interval grows by this many times the duration of a check, which lists all files and reads some.
@@ -105,17 +104,9 @@ def has_indexed_content(
     if state.layout and not state.layout.is_seekable:
         return has_copied_content(path, state)
     try:
-        # The partition values are no part of the content; see has_other_partition.
-        layout = read_layout(path, schema=state.layout.schema if state.layout else BASIC_SCHEMA)
-        if state.layout:
-            # The dialects depend on a setting; see Catalog.is_outdated.
-            layout = replace(
-                layout,
-                partition_values=state.layout.partition_values,
-                dialect_penalties=state.layout.dialect_penalties,
-                list_types=state.layout.list_types,
-            )
-        if layout != state.layout:
+        # An earlier reader found another layout, which only verification still uses.
+        is_current = all(each.reader_version == READER_VERSION for each in segments[:1])
+        if is_current and not _has_indexed_layout(path, state):
             return False
         if signature.size > state.signature.size:
             segments = [each for each in segments if each.is_copied or each in (segments[0], segments[-1])]
@@ -124,6 +115,16 @@ def has_indexed_content(
         )
     except (InvalidInputError, OSError):
         return False
+
+
+def _has_indexed_layout(path: Path, state: FileState) -> bool:
+    if not state.layout:
+        return False
+    layout = read_layout(path, state.dialect, state.layout.schema)
+    # The partition values are no part of the content; see has_other_partition.
+    return state.layout == replace(
+        layout, partition_values=state.layout.partition_values, list_types=state.layout.list_types
+    )
 
 
 def has_copied_content(path: Path, state: FileState) -> bool:

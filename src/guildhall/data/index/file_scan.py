@@ -20,7 +20,8 @@ from guildhall.data.rows import replace_invalid_bytes
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import READER_VERSION, TAIL_BYTES, FileLayout, FileState, Signature
 
-# An unterminated last row is used once its file has not been modified for this long.
+# An append to an indexed line rebuilds the index, so a whole last row without a line break is used only once
+# its file has not been modified for this long.
 NEW_FILE_IDLE_SECONDS = 6.0
 GROWING_FILE_IDLE_SECONDS = 3600.0
 # Chunks are withheld while most rows of their file are invalid. After this many, the rest is not read.
@@ -89,6 +90,7 @@ class FileScan:
             for chunk in read_chunks(self._path, start_layout, start, dialect, file_size, not self._is_new):
                 if self._is_refused:
                     break
+                parser.require_whole_row(chunk)
                 if not chunk.is_terminated and not self._wait_for_last_row(layout, chunk):
                     problem = "the last row is incomplete; it is used once a line break ends it"
                     is_complete = not layout.is_seekable
@@ -124,7 +126,7 @@ class FileScan:
         return signature.size
 
     def _wait_for_last_row(self, layout: FileLayout, chunk: Chunk) -> bool:
-        """Return whether the unterminated chunk is a whole row rather than a write in progress."""
+        """Return whether the writer of the unterminated chunk is unlikely to continue its line."""
         if layout.format == "json":
             return not any(isinstance(values, str) for _, _, values in parse_rows(chunk.content, layout))
         signature = self._state.signature

@@ -1,8 +1,10 @@
 """Finds the files of an index after they were moved or copied."""
 
 import collections
+import glob
+import itertools
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -26,11 +28,20 @@ def relocate_files(catalog: Catalog, sample_count: int) -> None:
     for file_index, segments in group_segments(catalog.segments[:segment_count]).items():
         state = replace(catalog.files[file_index], end=segments[-1].end)
         indexed_path = Path(os.fsdecode(state.path))
-        candidates = (each for suffix in _list_suffixes(indexed_path) for each in paths_by_suffix[suffix])
+        listed_paths = (each for suffix in _list_suffixes(indexed_path) for each in paths_by_suffix[suffix])
+        candidates = itertools.chain(listed_paths, _list_unlisted_files(catalog.paths, indexed_path))
         match = next((each for each in candidates if _has_segments(each, state, segments)), None)
         if match is None:
             raise DatasetChangedError(f"{indexed_path}: no file in paths has its indexed content")
         catalog.files[file_index] = replace(state, path=bytes(match))
+
+
+def _list_unlisted_files(paths: Sequence[Path], indexed_path: Path) -> Iterator[Path]:
+    """An earlier release also listed the replaced shards and deleted files within paths."""
+    for path in paths:
+        yield from path.rglob(glob.escape(indexed_path.name))
+        if any(each.match(str(path.absolute())) for each in (indexed_path, *indexed_path.parents)):
+            yield indexed_path
 
 
 def _list_suffixes(path: Path) -> list[tuple[str, ...]]:

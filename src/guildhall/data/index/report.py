@@ -4,7 +4,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from guildhall.data.examples import describe_location, needs_task_name
+from guildhall.data.examples import describe_location
 from guildhall.data.index.catalog import Catalog
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import RowCounts
@@ -19,16 +19,10 @@ def describe_usage(catalog: Catalog) -> str:
     # With several kinds, a row's columns or its file's format can decide its task.
     task_row_counts = sum((Counter(state.task_row_counts) for state in states), Counter[int]())
     tasks = catalog.spec.tasks if catalog.spec.has_task_heads else ()
-    spec = catalog.spec
-    unnamed_count = sum(
-        state.task_row_counts.get(spec.text_task_index, 0)
-        for state in states
-        if len(spec.tasks) > 1 and needs_task_name(spec, state.layout)
-    )
     details = {
         **{f"rows of task={task.name!r}": task_row_counts[index] for index, task in enumerate(tasks)},
-        "unlabelled rows that any exclude_task rule omits, unless they name a task or their directory is "
-        "named task=NAME": unnamed_count,
+        "rows that any exclude_task rule omits, unless they name a task or their directory is "
+        "named task=NAME": counts.unnamed if len(catalog.spec.tasks) > 1 else 0,
         f"rows split at sequence_length={catalog.spec.sequence_length}": counts.split,
         "duplicate samples left out": sum(segment.duplicate_sample_count for segment in catalog.segments),
         "invalid rows left out": counts.invalid,

@@ -52,6 +52,10 @@ class ExampleReader:
         """Return the name of a column whose list in this row can only have list_type, or an empty string."""
         return ""
 
+    def is_whole_cell(self, column_name: str, cell: str) -> bool:
+        """Return whether no continuation of a cell that may be cut gives the row another meaning."""
+        return False
+
     def may_lack_target(self, values: Values) -> bool:
         """Return whether the row could be one of another task, whose writer omitted a null target."""
         return self.task.is_for_text
@@ -91,7 +95,7 @@ class ExampleReader:
 
 
 class ProseReader(ExampleReader):
-    """Joins the lines of a text file that were wrapped within a sentence."""
+    """A line of a text file may have any length."""
 
     def get_schema(self) -> RowSchema:
         return RowSchema(formats=("prose",))

@@ -4,17 +4,26 @@ import bisect
 import functools
 import itertools
 import re
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from msgspec.structs import replace
 
+from guildhall.data.annotations import require_complete_list
 from guildhall.data.batch import NO_TARGET
 from guildhall.data.cells import convert_to_string, has_content
 from guildhall.data.documents import MIN_PASSAGE_LIMIT, Document, Example, Sample, Span, split_passages
 from guildhall.data.names import NameIndex
 from guildhall.data.readers.base import ExampleReader, Fit, fold_text
 from guildhall.data.rows import Values
-from guildhall.data.spans import convert_tags, is_span_list, locate_spans, normalize_spans, parse_spans
+from guildhall.data.spans import (
+    convert_tags,
+    is_span_list,
+    locate_spans,
+    normalize_spans,
+    parse_spans,
+    require_accepted_spans,
+    require_whole_words,
+)
 from guildhall.data.token_parts import count_parts
 from guildhall.data.words import Word, split_words
 from guildhall.errors import InvalidInputError
@@ -37,7 +46,10 @@ class EntityReader(ExampleReader):
 
     def get_schema(self) -> RowSchema:
         return RowSchema(
-            ("tokens", "ner_tags", "tags", "spans", "entities", "labels"), (("tokens",),), ("conll",)
+            ("tokens", "ner_tags", "tags", "spans", "entities", "labels"),
+            (("tokens",),),
+            ("conll",),
+            tuple(name.casefold() for name in self.task.labels),
         )
 
     def rate_row(self, values: Values) -> Fit:
@@ -60,8 +72,13 @@ class EntityReader(ExampleReader):
             text, spans = convert_tags(tokens, _list_strings(values[name], name), find_type)
         elif name := _find_span_column(values):
             text = convert_to_string(values.get("original_text", values["text"]), "text")
-            exported_spans = parse_spans(values[name], find_type)  # type: ignore[arg-type]
-            spans = locate_spans(text, exported_spans, name == "spans", "original_text" in values)
+            items, is_cell = cast(list[object], values[name]), "original_text" in values
+            if self.reader_version >= 5:
+                require_complete_list(values, self.list_type)
+                require_accepted_spans(items)
+            spans = locate_spans(text, parse_spans(items, find_type), name == "spans", is_cell)
+            if "has_indent" in values:
+                require_whole_words(text, spans)
         elif has_content(values.get("spans")):
             raise InvalidInputError("spans is not a list")
         else:

@@ -4,9 +4,10 @@ import contextlib
 import functools
 from decimal import Decimal
 
-from guildhall.data.annotations import find_second_text, require_one_text
+from guildhall.data.annotations import find_second_text, require_complete_list, require_one_text
 from guildhall.data.cells import convert_to_string, get_text, has_content
 from guildhall.data.documents import Document, Example
+from guildhall.data.names import list_numbers
 from guildhall.data.readers.base import ExampleReader, Fit
 from guildhall.data.rows import COLUMN_NAMES, LABEL_SPELLING_NAMES, Values, convert_to_column_name
 from guildhall.data.spans import is_span_list
@@ -38,6 +39,9 @@ class LabelReader(ExampleReader):
         return Example(
             document.text, self.task.name, self.task.labels[document.label_index], document.text_pair
         )
+
+    def is_whole_cell(self, column_name: str, cell: str) -> bool:
+        return column_name in ("label", *LABEL_SPELLING_NAMES) and not self.labels.is_prefix(cell)
 
     def require_texts(self, values: Values) -> None:
         require_one_text(values)
@@ -83,15 +87,23 @@ class LabelSetReader(ExampleReader):
         return Fit.TYPICAL if names[0] == "labels" or isinstance(values["label"], list) else Fit.POSSIBLE
 
     def find_evident_list(self, values: Values) -> str:
-        if self.rate_row(values) != Fit.TYPICAL:
+        if (fit := self.rate_row(values)) == Fit.POSSIBLE and isinstance(cell := values.get("label"), str):
+            with contextlib.suppress(InvalidInputError):
+                return "label" if has_content(cell) and len(self._split_labels(cell)) > 1 else ""
+        if fit != Fit.TYPICAL:
             return ""
         is_long = isinstance(label := values.get("label"), list) and len(label) > 1
         return "labels" if has_content(values.get("labels")) else "label" if is_long else ""
+
+    def is_whole_cell(self, column_name: str, cell: str) -> bool:
+        return column_name in self._flag_columns and cell.strip().lower() in _FLAGS
 
     def read_row(self, values: Values) -> Document | None:
         if not (names := _list_label_columns(values)) and not self._has_flags(values):
             return None
         require_one_text(values)
+        if self.reader_version >= 5:
+            require_complete_list(values, self.list_type)
         label_sets = {self._find_label_indexes(values[name], name) for name in names} or {
             self._read_flags(values)
         }
@@ -140,7 +152,10 @@ class LabelSetReader(ExampleReader):
         return self._look_up_names(names) if isinstance(value, list) else self._split_labels(names[0])
 
     def _look_up_names(self, names: list[str]) -> tuple[int, ...]:
-        if len(names) == len(self.task.labels) > 2 and {*names} <= {"0", "1", "True", "False"}:
+        has_flags = len(names) == len(self.task.labels) > 2 and {*names} <= {"0", "1", "True", "False"}
+        if self.reader_version >= 5 and len(names) > 2:
+            has_flags |= all(list_numbers(name) & {0, 1} for name in names)
+        if has_flags:
             raise InvalidInputError("has a flag for each label, in an unknown order; list the labels' names")
         if not all(map(str.strip, names)):
             raise InvalidInputError("has a blank item in its list of labels")

@@ -164,7 +164,10 @@ class TranslationReader(PairReader):
         return Fit.MISMATCH if has_target and has_content(values["text_pair"]) else Fit.NONE
 
     def may_lack_target(self, values: Values) -> bool:
-        return self._has_judged_pairs and self._list_variants(values) is None
+        if self.reader_version < 5:
+            return self._has_judged_pairs and self._list_variants(values) is None
+        # A table with a column for each language can have a score in another.
+        return self._has_judged_pairs and convert_to_mapping(values.get("translation")) is None
 
     def read_row(self, values: Values) -> Document | None:
         if name := next((name for name in _TARGET_NAMES if has_content(values.get(name))), None):
