@@ -183,9 +183,11 @@ def test_trial_shows_a_drafts_cost_in_money_and_is_no_rule(cluster, clients, pag
 
 def test_trial_names_a_node_that_does_not_permit_it(cluster, page):
     sign_in(cluster, page, "member-001")
+    expect(page.get_by_text("takes part only after its administrator")).to_be_visible()
     add_rule(page, "Veto each update that improves a skill", "skill", "sentiment")
     press_button(page, "Start a trial")
     expect(page.locator("#trial")).to_contain_text("allow_trials")
+    expect(page.locator("#trial")).to_contain_text("Not tested yet.")
     press_button(page, "Stop the trial")
     expect(page.locator("#trial")).to_contain_text("Trial stopped")
 

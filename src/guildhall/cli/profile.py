@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS
-from guildhall.accounting.profiles import describe_rule
+from guildhall.accounting.profiles import Rules, describe_rule, get_skill_names
 from guildhall.cli.checks import AgentConfigFiles
 from guildhall.cli.confirmation import confirm_profile
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
@@ -117,15 +117,19 @@ def apply_file(
 @app.command("leakage")
 @pass_client
 def show_leakage(client: Client, member_id: MemberOption = None, as_json: JsonOption = False) -> None:
-    """Print what your updates still teach under each projected rule."""
-    held_out = client.get_held_out_gains(resolve_member_id(client, member_id))
+    """Print what your updates still teach under projected rules, and which tasks you should also exclude."""
+    member_id = resolve_member_id(client, member_id)
+    held_out = client.get_held_out_gains(member_id)
     if as_json:
         print_json(held_out)
-    elif held_out.gains:
+        return
+    if held_out.gains:
         print(f"Your updates up to model version {held_out.model_version}, since each rule was added:")
         _print_held_out_gains(held_out.gains)
     else:
         print(f"The step before model version {held_out.model_version} used no projected rule of yours.")
+    if _has_skill_without_task(client, client.get_profile(member_id).rules):
+        _print_related_tasks(client, member_id)
 
 
 @app.command("wait")
@@ -167,6 +171,32 @@ def _print_receipt(client: Client, receipt: Receipt, as_json: bool) -> None:
     else:
         print(describe_missing_keys(receipt.member_id))
     _print_period(receipt.contribution_period)
+    if _has_skill_without_task(client, receipt.rules):
+        print(
+            "A task's own predictions can become a score for a skill without a task. Once the model has "
+            "trained, `guildhall profile leakage` names the tasks that you must exclude to prevent that."
+        )
+
+
+def _has_skill_without_task(client: Client, rules: Rules) -> bool:
+    names = get_skill_names(rules)
+    return bool(names) and any(skill.labels for skill in client.list_skills() if skill.name in names)
+
+
+def _print_related_tasks(client: Client, member_id: str) -> None:
+    # Only a node's administrator may decide to import the module of a custom factory.
+    if ":" in (factory := client.get_cooperative().manifest.model.factory):
+        print(f"The tasks of the custom model {factory=} are not measured. Exclude those near your skill.")
+        return
+    # Imported here, so that other commands do not load PyTorch.
+    from guildhall.member.related_tasks import list_task_relations
+
+    print("How well the tasks that you train predict your skills without a task. Chance gives an AUC of 0.5.")
+    for skill, task, auc, is_related in list_task_relations(client, member_id):
+        advice = (
+            f'. No skill rule covers this, so add exclude_task with task = "{task}".' if is_related else ""
+        )
+        print(f"  {task} predicts {skill} with an AUC of {auc:.2f}{advice}")
 
 
 def _print_held_out_gains(gains: dict[str, int]) -> None:

@@ -138,6 +138,14 @@ class ModelChange:
             previous.model, tasks=model.tasks, sequence_length=model.sequence_length
         )
         probes = self._carry_probes(encoded_probes)
+        # A node accepts only one probe of a skill for each model, so one that differs is registered again.
+        for earlier in control.earlier_models:
+            if earlier.manifest.model_digest == self._manifest.model_digest:
+                probes = {
+                    name: probe
+                    for name, probe in probes.items()
+                    if earlier.probes.get(name) in (None, genesis.hash_batch(probe))
+                }
         for name, probe in probes.items():
             if control.skills[name].owner_id is None:
                 genesis.require_disjoint_probe(name, probe, pool)

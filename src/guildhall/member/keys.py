@@ -23,11 +23,13 @@ def describe_missing_keys(member_id: str) -> str:
     )
 
 
-def create_keys(client: Client, context: SigningContext, replace_lost: bool = False) -> list[Path]:
+def create_keys(
+    client: Client, context: SigningContext, replace_lost: bool = False, reuses_keys: bool = True
+) -> list[Path]:
     """Sign the profile of context with new keys, and return the paths of the signing and the recovery key.
 
     If the ledger has no keys but the client has, because a request failed or a restore lost them, those are
-    registered, and the result is empty. replace_lost revokes the member's nodes.
+    registered with reuses_keys, and the result is empty. replace_lost revokes the member's nodes.
     """
     terms, directories = context.terms, client.key_directories
     if context.signed_profile and not replace_lost:
@@ -35,7 +37,9 @@ def create_keys(client: Client, context: SigningContext, replace_lost: bool = Fa
             f"member_id={terms.member_id!r} already has recovery_key={context.recovery_key}; "
             "if that key is lost or is not yours, pass --replace-lost"
         )
-    key = None if replace_lost else find_signing_key(directories, terms.cooperative, terms.member_id, None)
+    key = None
+    if reuses_keys and not replace_lost:
+        key = find_signing_key(directories, terms.cooperative, terms.member_id, None)
     paths = []
     if key is None:
         recovery_key = create_recovery_key(terms.cooperative, terms.member_id)

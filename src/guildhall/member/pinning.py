@@ -22,7 +22,8 @@ def create_first_keys(
     if context.signed_profile or context.node_count:
         return
     try:
-        if paths := create_keys(client, context):
+        # Earlier keys of this name can belong to another cooperative, and their recovery key can be lost.
+        if paths := create_keys(client, context, reuses_keys=False):
             report_key_files(paths)
     except ConflictError:
         # The concurrent enrollment of another node may have registered its keys first.

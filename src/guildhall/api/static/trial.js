@@ -23,6 +23,8 @@ const STATE_LABELS = {
   expired: "Trial expired",
   stopped: "Trial stopped",
 };
+// The draft above the report can have changed since the trial began.
+const COST_LABEL = "The tested rules, which are listed below, would cost about";
 // The server previews a whole settlement for each report.
 const REPORT_LIFETIME_MS = 6000;
 
@@ -43,7 +45,8 @@ export async function loadTrial({ identity, cooperative, selection }) {
   const progress = ` ${formatInteger(report.evaluated_count)} of ${formatCount(report.update_count, "update")} tested.`;
   const rules = report.rules.map((rule, index) => {
     const count = report.vetoed_counts_by_rule[index];
-    return [describeRule(rule), createNote(`Would have vetoed ${formatCount(count, "update")}.`)];
+    const result = report.evaluated_count ? `Would have vetoed ${formatCount(count, "update")}.` : "Not tested yet.";
+    return [describeRule(rule), createNote(result)];
   });
   const buttons = [createButton("copy-trial", "Use these rules as the draft")];
   if (report.state === "running") buttons.unshift(createButton("stop-trial", "Stop the trial"));
@@ -64,14 +67,14 @@ function createCost(report, cooperative) {
     return createElement(
       "dl",
       {},
-      createMetric("These rules would cost about", share, [link, " to see this in money."]),
+      createMetric(COST_LABEL, share, [link, " to see this in money."]),
     );
   }
   const [cost, amount, revenue] = [report.forgone_cents, report.amount_cents, report.revenue_cents].map((cents) =>
     formatAmount(cents, cooperative),
   );
   const detail = `That is ${share} of ${amount}, if the cooperative's revenue is ${revenue}.`;
-  return createElement("dl", {}, createMetric("These rules would cost about", `${cost} a month`, detail));
+  return createElement("dl", {}, createMetric(COST_LABEL, `${cost} a month`, detail));
 }
 
 async function startTrial() {
