@@ -99,8 +99,10 @@ def install_custodian_hook(recorder: Recorder) -> None:
         recorder.save_record(request.step, "basis", directions=rows, fingerprint_seed=basis.fingerprint_seed)
         set_basis(core, request, coordinator_name)
 
-    def record_share(checker: Checker, step: Any, projector: Any, share: Any, random_seed: bytes) -> Any:
-        accepted = check_share(checker, step, projector, share, random_seed)
+    def record_share(
+        checker: Checker, step: Any, projector: Any, share: Any, random_seed: bytes, tolerance_factor: float
+    ) -> Any:
+        accepted = check_share(checker, step, projector, share, random_seed, tolerance_factor)
         if accepted and (index := share.context.member_index) < TARGET_COUNT:
             recorder.save_record(
                 step,

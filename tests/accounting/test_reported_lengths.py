@@ -7,7 +7,12 @@ from msgspec.structs import replace
 
 from guildhall.accounting.control import events
 from guildhall.accounting.control.pay_rules import LENGTH_SCALE, PayRules
-from guildhall.accounting.control.quotas import MIN_STEPS_PER_PASS, allocate_batch, compute_relative_lengths
+from guildhall.accounting.control.quotas import (
+    MIN_STEPS_PER_PASS,
+    allocate_batch,
+    compute_relative_lengths,
+    has_unrecorded_length,
+)
 from guildhall.accounting.control.state import apply_events
 from guildhall.testing.checks.reference_schedule import ReferenceSchedule
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
@@ -68,6 +73,8 @@ def test_verified_size_is_raised_only_by_a_recorded_length_that_the_settlement_d
     assert full > 4 * small
     quotas = [compute_quota(size, token_count, *changes[:count]) for count in range(4)]
     assert quotas == [full, small, full, small]
+    controls = [create_control(size, token_count, *changes[:count]) for count in (0, 1, 3)]
+    assert [has_unrecorded_length(each, each.members[MEMBER_ID]) for each in controls] == [False, True, False]
 
 
 @pytest.mark.parametrize(

@@ -7,10 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain
+from guildhall.cluster.genesis import create_genesis
 from guildhall.cluster.spec import MemberSpec, SkillSpec
 from guildhall.config import FileSource
-from guildhall.data.examples import Example
+from guildhall.data.examples import Example, read_examples
 from guildhall.data.masking import find_masked_rows, move_masks
+from guildhall.errors import InvalidInputError
 from guildhall.learning.planner import derive_visit_seed
 from tests.e2e.test_ethics_officer import pause_training, verify_forged_entry
 from tests.integration.test_file_training import write_reviews
@@ -102,3 +104,15 @@ def test_member_registers_a_probe_of_unlabelled_text(cluster_and_run):
     with cluster.create_client("archive") as client:
         skill = client.register_skill("letters", [Example(f"letter {index}") for index in range(256)])
     assert skill.sample_count == 256
+
+
+def test_pool_without_unlabelled_text_is_refused_at_creation_and_replacement(cluster_and_run, tmp_path):
+    source = write_reviews(tmp_path / "validation.csv", 32)
+    with pytest.raises(InvalidInputError, match="no sample of task='text'"):
+        create_genesis(create_training_spec(1, model=MASKED_SPEC, validation=source), {}, [])
+    examples = list(read_examples(write_reviews(tmp_path / "pool.csv", 64).paths[0], MASKED_SPEC))
+    with (
+        cluster_and_run[0].create_client("operator") as operator,
+        pytest.raises(InvalidInputError, match="no sample of task='text'"),
+    ):
+        operator.replace_validation_set(examples)

@@ -332,3 +332,16 @@ def test_node_refuses_a_session_key_that_the_pinned_custodian_has_not_signed():
     for session_key in other, replace(genuine, public_key=other.public_key):
         with pytest.raises(PermissionDeniedError, match="other than the pinned"):
             verify_session_key(session_key, CUSTODIAN_KEY)
+
+
+def test_norm_that_stays_above_the_limit_is_refused_but_one_at_the_limit_is_not():
+    """The random rows never change here, and underestimate every norm by about 8%."""
+    core, generator, refusals = CustodianCore(AUTHORITY.key), np.random.default_rng(0), []
+    for step in range(200):
+        updates = generator.normal(size=(2, 600))
+        updates *= np.c_[[10_000, 15_000]] / np.linalg.norm(updates, axis=1, keepdims=True)
+        submission = Submission(updates, max_norm=10_000, core=core, step=StepKey(1, step))
+        omissions = release_all(submission).omissions
+        refusals.append([index in omissions for index in range(2)])
+    honest_rate, inflated_rate = np.mean(refusals[130:], axis=0)
+    assert (honest_rate, inflated_rate > 0.5) == (0, True)

@@ -10,7 +10,7 @@ import typer
 from rich.table import Column, Table
 
 from guildhall.accounting.control.pay_rules import PayRules
-from guildhall.accounting.control.quotas import is_limit_low
+from guildhall.accounting.control.quotas import LONG_SAMPLE_RATIO, is_limit_low
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
 from guildhall.cli.options import JsonOption, YesOption, print_json
 from guildhall.cli.pay import change_rules
@@ -23,9 +23,6 @@ from guildhall.schemas.pay_schemas import PayRulesInfo
 from guildhall.transport.certificates import get_serial_expiry
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Admit, remove and inspect members.")
-
-# `member limit` mentions a reported length that exceeds the median member's by this factor.
-LONG_SAMPLE_RATIO = 1.25
 
 MemberArgument = Annotated[str, typer.Argument(help="The member's identifier.")]
 

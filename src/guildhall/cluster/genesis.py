@@ -28,6 +28,7 @@ from guildhall.data.synthetic import create_probe, create_validation_set
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
 from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.pool_coverage import require_unlabelled_text
 from guildhall.learning.step_scoring import choose_held_out_interval
 from guildhall.learning.update import create_second_moment
 from guildhall.ledger.training.genesis import create_genesis_payload
@@ -42,6 +43,7 @@ def create_genesis(
     model = build_new_model(spec.model)
     manifest = create_manifest(spec, model)
     validation, held_out_set = load_validation_samples(spec)
+    require_unlabelled_text(spec.model, validation)
     held_out_sets = [held_out_set] if held_out_set else []
     skills = load_skills(spec, manifest, validation)
     changes: list[events.Change] = [

@@ -21,6 +21,7 @@ from guildhall.custodian.jobs import (
     SharedBasis,
     WaitingShare,
 )
+from guildhall.custodian.norm_history import NormHistory
 from guildhall.dataplane.arena import Arena, Shared
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.formats.weights import Vector
@@ -63,6 +64,7 @@ class CustodianCore:
         self._checker_count = checker_count
         self._busy_indexes: set[int] = set()
         self._arena = Arena()
+        self._norms = NormHistory()
         # A step's visits start after the previous step's release, so one batch suffices.
         self._batch: StepBatch | None = None
         # By epoch: the latest step that has had a batch. No step up to it gets another.
@@ -98,7 +100,10 @@ class CustodianCore:
         if len(set(indexes) - batch.received_indexes) < len(indexes):
             raise ConflictError(f"a share of member_indexes={indexes} was already received in {batch.step}")
         batch.received_indexes.update(indexes)
-        waiting_shares = (WaitingShare(share, request.random_seed) for share in request.shares)
+        waiting_shares = (
+            WaitingShare(share, request.random_seed, self._norms.get_tolerance_factor(index))
+            for index, share in zip(indexes, request.shares, strict=True)
+        )
         sender = batch.senders_by_name.get(request.coordinator_name, request.coordinator_name)
         batch.waiting_shares[sender] += waiting_shares
 
@@ -158,6 +163,8 @@ class CustodianCore:
             raise ConflictError(
                 f"member_indexes omit {sorted(unnamed_indexes)}, which have shares in {batch.step}"
             )
+        for index, result in batch.results.items():
+            self._norms.add_share(index, result.norm_ratio if result else None)
         accepted = [share for _, share in sorted(batch.results.items()) if share]
         unmet = find_unmet_demands({share.context.member_index: share.context.demand for share in accepted})
         included = [share for share in accepted if share.context.member_index not in unmet]

@@ -21,6 +21,7 @@ from guildhall.protection.projections import (
     ShareTotal,
     compute_exact_fingerprint,
     estimate_norm,
+    estimate_norm_ratio,
 )
 from guildhall.protection.sealing import SeedOpener, ShareSeeds
 from guildhall.wire.custodian_messages import Basis, Omission, ReleasedSum, SealedShare, ShareContext
@@ -41,6 +42,7 @@ class SharedBasis(NamedTuple):
 class WaitingShare(NamedTuple):
     share: SealedShare
     random_seed: bytes
+    tolerance_factor: float
 
 
 class AcceptedShare(NamedTuple):
@@ -48,6 +50,7 @@ class AcceptedShare(NamedTuple):
     seeds: ShareSeeds
     # A row of ReleasedSum.products.
     products: Floats
+    norm_ratio: float
 
 
 def expand_share(step: StepKey, context: ShareContext, seeds: ShareSeeds, noiseless_share: Vector) -> Share:
@@ -93,7 +96,12 @@ class Checker:
         return CheckResult(shares, self._total)
 
     def _check_share(
-        self, step: StepKey, projector: Projector, sealed: SealedShare, random_seed: bytes
+        self,
+        step: StepKey,
+        projector: Projector,
+        sealed: SealedShare,
+        random_seed: bytes,
+        tolerance_factor: float,
     ) -> AcceptedShare | None:
         context, length = sealed.context, projector.length
         try:
@@ -104,10 +112,13 @@ class Checker:
         noiseless_share = rows.allocate_vector()
         share = expand_share(step, context, seeds, noiseless_share[:length])
         random_products = rows.multiply_vector(noiseless_share) + sealed.random_products
-        if (norm := estimate_norm(random_products, length, sealed.max_norm, seeds.rounding_level)) is None:
+        arguments = random_products, length, sealed.max_norm
+        if (norm := estimate_norm(*arguments, seeds.rounding_level, tolerance_factor)) is None:
             return None
         products = projector.add_share(share, context.unit_multiple, self._total.value.view(np.int32))
-        return AcceptedShare(context, seeds, np.append(products, context.unit_multiple * norm))
+        return AcceptedShare(
+            context, seeds, np.append(products, context.unit_multiple * norm), estimate_norm_ratio(*arguments)
+        )
 
 
 @dataclass(eq=False)
@@ -131,7 +142,7 @@ class ReleaseJob:
         for each in self.totals:
             total += each.value.view(np.int32)
             each.verify()
-        for context, seeds, _ in self.excluded:
+        for context, seeds, *_ in self.excluded:
             share = expand_share(self.step, context, seeds, np.empty(len(total), np.float32))
             total -= np.int32(context.unit_multiple) * share
         fingerprint = self._add_supplement(total)

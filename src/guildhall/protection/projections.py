@@ -100,16 +100,26 @@ def compute_rounding_level(norm: float, length: int) -> int:
     return min(round(ROUNDING_LEVELS_PER_OCTAVE * math.log2(factor)), MAX_ROUNDING_LEVEL)
 
 
+def estimate_norm_ratio(random_products: Floats, length: int, max_norm: float) -> float:
+    """Return the norm of a rounded update, relative to the largest that max_norm permits."""
+    # The further unit covers a model so small that its rounding error can be far above the expected one.
+    limit = math.hypot(max_norm, math.sqrt(ROUNDING_VARIANCE * length)) + 1
+    return math.sqrt(np.square(random_products).mean()) / limit
+
+
 def estimate_norm(
-    random_products: Floats, length: int, max_norm: float, rounding_level: int = 0
+    random_products: Floats,
+    length: int,
+    max_norm: float,
+    rounding_level: int = 0,
+    tolerance_factor: float = NORM_TOLERANCE_FACTOR,
 ) -> float | None:
     """Return the norm of an update before its rounding, or None if it is far above max_norm. All in units.
 
     random_products is the sum of both parties' values for that update.
     """
     squared_norm, squared_error = float(np.square(random_products).mean()), ROUNDING_VARIANCE * length
-    # The further unit covers a model so small that its rounding error can be far above the expected one.
-    if not math.sqrt(squared_norm) <= NORM_TOLERANCE_FACTOR * (math.hypot(max_norm, squared_error**0.5) + 1):
+    if not estimate_norm_ratio(random_products, length, max_norm) <= tolerance_factor:
         return None
     factor = 2 ** (min(rounding_level, MAX_ROUNDING_LEVEL) / ROUNDING_LEVELS_PER_OCTAVE)
     # A false rounding_level hides at most twice the squared rounding error.

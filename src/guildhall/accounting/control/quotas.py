@@ -49,6 +49,8 @@ MAX_EQUAL_SHARE_COUNT = 3
 MIN_VISITS_PER_FLOOR = 4
 # A verified size below this fraction of the reported one is shown to the operator and the member.
 LOW_LIMIT_FRACTION = 0.8
+# So is a reported length that exceeds the median member's by this factor, unless it counts.
+LONG_SAMPLE_RATIO = 1.25
 # The golden ratio's fractional part in units of 2**-32. Its multiples are evenly spread at every period.
 _GOLDEN_RATIO_FRACTION = 0x9E3779B9
 
@@ -195,6 +197,15 @@ def _find_tied_groups(
         if any(quotas[row] < largest_quota for row in group):
             groups.append(group)
     return tuple(groups)
+
+
+def has_unrecorded_length(control: ControlState, member: Member) -> bool:
+    """Return whether a verified size keeps the member's long samples from counting toward its quota."""
+    recorded_counts = (control.pay_rules and control.pay_rules.mean_token_counts) or {}
+    if member.max_sample_count is None or member.member_id in recorded_counts or not member.mean_token_count:
+        return False
+    _, median_count = list_token_counts(control, control.list_enrolled_members())
+    return member.mean_token_count > LONG_SAMPLE_RATIO * median_count
 
 
 def has_low_limit(member: Member) -> bool:

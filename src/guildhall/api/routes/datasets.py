@@ -25,6 +25,7 @@ from guildhall.data.held_out import remove_held_out_samples
 from guildhall.data.own_labels import encode_own_labels, require_trained_encoder
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
+from guildhall.learning.pool_coverage import require_unlabelled_text
 from guildhall.ledger.control.admission import ChangeAdmission, normalize_change
 from guildhall.ledger.keyspace.configuration import refresh_configuration
 
@@ -130,6 +131,7 @@ async def replace_validation_set(
         validation_set = await asyncio.to_thread(remove_held_out_samples, validation_set, held_out_set)
     if not len(validation_set):
         raise InvalidInputError("every example is in the held-out set, so the validation pool would be empty")
+    require_unlabelled_text(control.manifest.model, validation_set)
     sha256 = compute_sha256(encode_batch(validation_set))
     if sha256 != context.view.control.validation_set:
         await _append_disjoint_samples(context, ValidationSetReplaced(sha256), validation_set, body.examples)

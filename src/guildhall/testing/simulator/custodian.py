@@ -61,7 +61,7 @@ class ReleaseLog:
             if peer_count < context.min_member_count:
                 raise ViolationError(f"{subject} has fewer members than {context} demands")
         actual = np.frombuffer(job.result.data, np.int32).astype(np.int64)
-        for context, share_seeds, _ in job.included:
+        for context, share_seeds, *_ in job.included:
             share = expand_share(step, context, share_seeds, np.empty(len(actual), np.float32))
             actual -= context.unit_multiple * share.astype(np.int64)
         floor = max(each.floor_weight for each in contexts)
