@@ -9,15 +9,17 @@ import numpy as np
 import typer
 from numpy.typing import NDArray
 
-from experiments.population import FIRST_MONTH
 from experiments.results import print_table
 from experiments.strategies import STRATEGIES
 from guildhall.accounting.control.pay_rules import PayRules, SettlementRule, get_verified_data
 from guildhall.accounting.entries import Entries
 from guildhall.accounting.pay.month_totals import Boundary, compute_month_totals
+from guildhall.accounting.pay.month_values import ModelTasks
 from guildhall.accounting.pay.settlement import settle_totals
 from guildhall.accounting.pay.valuation import RULE_VERSION
 
+# The experiments train several classification tasks, and their runs store no losses by task.
+LEARNED_TASKS = ModelTasks(has_heads=False, suspicions={"first": 0, "second": 0})
 REVENUE_CENTS = 10**12
 
 
@@ -51,6 +53,7 @@ def settle_last_month(
     rules: PayRules | None,
     batch_sizes: Sequence[int] | None = None,
     rule_version: int = RULE_VERSION,
+    model_tasks: ModelTasks = LEARNED_TASKS,
 ) -> NDArray[np.int64]:
     """Return the amounts by member index. months are step ranges.
 
@@ -64,11 +67,11 @@ def settle_last_month(
         boundaries.append(boundaries[-1].add_entries(entries[step][is_enrolled[step]], int(sizes[step])))
     member_ids = [str(index) for index in range(entries.shape[1])]
     history = [
-        compute_month_totals(FIRST_MONTH, start, end, member_ids, boundaries[start], boundaries[end])
+        compute_month_totals(str(start), start, end, member_ids, boundaries[start], boundaries[end])
         for start, end in reversed(months)
     ]
     max_rate_percent = rules.max_rate_percent if rules else None
-    terms = rule, max_rate_percent, (), rule_version, get_verified_data(rules)
+    terms = rule, max_rate_percent, (), rule_version, get_verified_data(rules), model_tasks
     amounts = settle_totals(history, REVENUE_CENTS, *terms).amounts
     return np.array([amounts.get(member_id, 0) for member_id in member_ids])
 

@@ -1,5 +1,7 @@
 # A settlement that is continuous in its steps
 
+[Version 4](settlement-rule-4.md) has replaced this rule, and builds on its definitions.
+
 ## The problem
 
 Under version 2 of the smoothed rule, one step could change any amount by any amount. One step after a failover took a departed member from 20% to nothing,
@@ -222,7 +224,9 @@ This rule has three drawbacks. A paused month's revenue stays unallocated, a sin
 | `absence` | The reason of the skip, `not_enrolled`, or `caught_up`, which is the gain from [samples supplied later](catch-up.md#if-you-miss-a-step) |
 | `quota` | `data_size`, `duplicate_dataset` or `unverified_size` |
 | `discount` | `small_dataset`, `wrong_labels`, `repeats`, `copies`, `validation_overlap`, `memorized_rows` or `large_updates`. The cause is inferred from the entries. |
-| `excluded_tasks`, `score`, `rate_limit`, `adjustment`, `scaling`, `unsampled` | The same as `kind` |
+| `rate_limit` | `rate_limit` or `training_alone` |
+| `adjustment` | `adjustment`, or `earlier_adjustment`, whose `subject` names the month |
+| `excluded_tasks`, `score`, `scaling`, `unsampled` | The same as `kind` |
 
 If a month has more than 30,000 steps, the breakdown reads only a sample of them, and `is_sampled` is true. Step counts are then estimates, and the line `unsampled` holds what the sample cannot attribute.
 A treasurer may not read profiles, so its breakdown has no `subject`. That is also omitted for rarely used versions of a profile that was edited very often.

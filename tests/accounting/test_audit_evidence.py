@@ -121,7 +121,7 @@ async def test_comparison_detects_a_lost_veto_that_no_step_had_embedded(ledger, 
         audit_frames(frames_without_veto, earlier)
 
 
-@pytest.mark.parametrize("rule_version", [1, 2])
+@pytest.mark.parametrize("rule_version", [1, 2, 3])
 @run_async
 async def test_earlier_rule_version_is_refused_for_a_month_of_this_release(ledger, tmp_path, rule_version):
     await ledger.metadata.append_change(PayRulesScheduled(PayRules(settlement_rule="smoothed"), FIRST_MONTH))
@@ -130,7 +130,7 @@ async def test_earlier_rule_version_is_refused_for_a_month_of_this_release(ledge
 
     audit_frames([*frames, last])
     view = await ledger.metadata.read_view()
-    history = await load_month_history(ledger.store, ledger.replicas, view, view.months[0], "smoothed")
+    history = await load_month_history(ledger.store, ledger.replicas, view, view.months[0])
     terms = "smoothed", settlement.max_rate_percent, (), rule_version
     earlier = settle_totals(history.totals, REVENUE_CENTS, *terms)
     with pytest.raises(IntegrityError, match=f"{rule_version=}, but the month ended after"):

@@ -10,10 +10,10 @@ from guildhall.accounting.pay.month_totals import Boundary
 from guildhall.accounting.pay.valuation import RULE_VERSION
 from guildhall.accounting.pay.weighted_totals import WeightedTotals
 from guildhall.accounting.steps.balances import Balances
-from tests.support.random_steps import create_step, get_percentages, settle_boundaries
+from tests.support.random_steps import create_step, get_percentages, settle_boundaries, settle_months
 
-# The bound of journal/continuous-settlement.md, in percent of the revenue.
-MAX_PERCENT_PER_STEP = 7
+# The bound of journal/settlement-rule-4.md, in percent of the revenue.
+MAX_PERCENT_PER_STEP = 5
 # The bound on 99% of the changes.
 USUAL_PERCENT_PER_STEP = 1
 MIN_STEP_COUNT = 100
@@ -145,3 +145,10 @@ def test_histories_exceed_the_bound_under_the_previous_rule():
     assert any(
         max(measure_changes(seed, version=2).values()) > 3 * MAX_PERCENT_PER_STEP for seed in range(20)
     )
+
+
+def test_one_step_moves_little_if_the_only_remaining_member_is_small_and_repeats_its_rows():
+    columns = {"rates": [1000] * 2, "quotas": [2, 32], "update_norm": np.sqrt([0.1, 32])}
+    shared, after_departure = [create_step(**columns)] * 300, [create_step(**columns, departed=[1])]
+    percentages = [get_percentages(settle_months(shared, after_departure * n), 1)[0] for n in (0, 1, 99, 100)]
+    assert np.diff(percentages)[::2].max() <= MAX_PERCENT_PER_STEP

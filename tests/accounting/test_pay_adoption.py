@@ -4,15 +4,18 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.audit.pay_audit import MAX_UNPINNED_STEP_COUNT
+from guildhall.accounting.control.adjustments import Adjustment
 from guildhall.accounting.control.events import (
     NodeDataChanged,
     PayRulesAdopted,
     PayRulesScheduled,
     PolicyChanged,
 )
-from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.control.pay_rules import PayRules, get_verified_data
 from guildhall.accounting.control.state import ControlState
+from guildhall.accounting.pay.month_values import ModelTasks
 from guildhall.errors import ConflictError, IntegrityError
+from guildhall.ledger.months import month_history
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger, audit_ledger
 
@@ -111,3 +114,73 @@ async def test_audit_detects_a_rule_that_was_not_adopted(tmp_path, monkeypatch):
         await settle_open_month(ledger)
     with pytest.raises(IntegrityError, match="settlement_rule=smoothed; expected monthly"):
         await audit_ledger(ledger, tmp_path / "export")
+
+
+async def create_smoothed_ledger():
+    """Its second month has equal steps, and has ended."""
+    ledger = await create_scheduled_ledger()
+    await schedule_rules(ledger, SECOND_MONTH, settlement_rule="smoothed")
+    await ledger.treasury.end_month(FIRST_MONTH)
+    for _ in range(3):
+        await ledger.commit_step(dict.fromkeys(MEMBER_IDS, 100))
+    await ledger.treasury.settle_month(FIRST_MONTH, 600)
+    return ledger
+
+
+@run_async
+async def test_pay_rules_follow_the_calendar_in_paused_months_and_in_any_order_of_settlement(tmp_path):
+    ledger = await create_smoothed_ledger()
+    all_rules = {SECOND_MONTH: PayRules()}
+    for month, counts in ("2027-03", {"alder": 8}), ("2027-04", {"birch": 8}), ("2027-05", {"birch": 2}):
+        all_rules[month] = PayRules(default_token_count=4, mean_token_counts=counts)
+        await ledger.metadata.append_change(PayRulesScheduled(all_rules[month], month))
+        await ledger.treasury.end_month((await ledger.metadata.read_view()).open_month)
+    await ledger.treasury.end_month("2027-05")
+    settlements = {month: await ledger.treasury.settle_month(month, 600) for month in reversed(all_rules)}
+    assert [each.verified_data or {} for each in settlements.values()] == [
+        get_verified_data(all_rules[month]) for month in settlements
+    ]
+    assert settlements["2027-03"].amounts["alder"] == pytest.approx(
+        2 * settlements["2027-03"].amounts["birch"], rel=0.2
+    )
+    assert (await ledger.metadata.read_view()).control.get_pay_rules(FIRST_MONTH) is None
+    for _ in range(2):
+        assert (await audit_ledger(ledger, tmp_path / "export")).settlements.items() >= settlements.items()
+        await ledger.commit_step()
+
+
+@pytest.mark.parametrize("name", ["verified_data", "model_tasks"])
+@run_async
+async def test_audit_detects_a_settlement_with_other_terms(tmp_path, monkeypatch, name):
+    ledger = await create_smoothed_ledger()
+    rules = PayRules(default_token_count=4, mean_token_counts={"alder": 8})
+    await ledger.metadata.append_change(PayRulesScheduled(rules, "2027-03"))
+    await ledger.treasury.end_month(SECOND_MONTH)
+    for _ in range(MAX_UNPINNED_STEP_COUNT + 1):
+        await ledger.commit_step()
+    with monkeypatch.context() as patch:
+        if name == "verified_data":
+            patch.setattr(ControlState, "get_pay_rules", lambda *_: PayRules())
+        else:
+            patch.setattr(month_history, "measure_model_tasks", lambda *_: ModelTasks(True, {"other": 0}))
+        await settle_open_month(ledger)
+    with pytest.raises(IntegrityError, match=f"month=2027-03 has {name}="):
+        await audit_ledger(ledger, tmp_path / "export")
+
+
+@run_async
+async def test_excluded_training_earns_nothing_in_a_later_month(tmp_path):
+    ledger = await create_smoothed_ledger()
+    await ledger.treasury.end_month(SECOND_MONTH)
+    exclusion = Adjustment(member_id="alder", discount_percent=100, reason="r", timestamp=0, token_sha256="")
+    await ledger.treasury.adjust_member(SECOND_MONTH, exclusion)
+    third = await settle_open_month(ledger)
+    assert third.earlier_adjustments == {SECOND_MONTH: (exclusion,)}
+    # Only its step of the first month still earns.
+    assert third.amounts["alder"] < 0.3 * third.amounts["birch"]
+
+    await ledger.treasury.adjust_member(SECOND_MONTH, replace(exclusion, discount_percent=0))
+    await ledger.treasury.settle_month(SECOND_MONTH, 600)
+    report = await audit_ledger(ledger, tmp_path / "export")
+    assert report.settlements["2027-03"] == third
+    assert any("applies 1 adjustments of month='2027-02' instead of 2" in each for each in report.unverified)

@@ -8,12 +8,14 @@ import pytest
 from guildhall.accounting.control.adjustments import Adjustment
 from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.entries import Status
+from guildhall.accounting.pay.month_values import ModelTasks
 from guildhall.accounting.pay.weighted_totals import WeightedTotals
 from guildhall.testing.checks.reference_weights import compute_reference_weights
-from tests.support.random_steps import MEMBER_IDS, create_step, get_percentages, settle_months
+from tests.support.random_steps import MEMBER_IDS, MONTH_NAMES, create_step, get_percentages, settle_months
 
 LEARNING_RATES = [1000] * 5
 LEARNING_MONTH = [create_step(LEARNING_RATES)] * 100
+THREE_TASKS = ModelTasks(has_heads=True, suspicions={"topic": 0, "tags": 0, "pairs": 0})
 
 
 def compute_relative_pay(*months, **options):
@@ -25,7 +27,7 @@ def compute_relative_pay(*months, **options):
 
 def test_learning_month_pays_by_score_beyond_the_tolerance():
     month = [create_step([1000] * 7 + [0, 400, 90_000, -300])]
-    assert compute_relative_pay(month) == [100] * 7 + [0, 60, 120, 0]
+    assert compute_relative_pay(month) == [100] * 7 + [0, 80, 120, 0]
     assert list(settle_months(month).excess_scores) == [MEMBER_IDS[9]]
 
 
@@ -34,23 +36,23 @@ def test_learning_month_pays_by_score_beyond_the_tolerance():
     [
         pytest.param(200, 10, 10_000, 1000, id="long"),
         pytest.param(200, 1, 10_000, 100, id="equal_tokens"),
-        # The norm limit counts samples, so a third of each text has nearly the score of the whole.
-        pytest.param(7, 10, 800, 42, id="short"),
-        pytest.param(200, 10, 1000, 150, id="shortened_after_verification"),
+        # The norm limit counts samples, so a text has nearly the same score at any length.
+        pytest.param(7, 10, 800, 35, id="short"),
+        pytest.param(200, 10, 1200, 1000, id="long_and_clipped"),
         pytest.param(200, 10, 0, 0, id="useless"),
     ],
 )
-def test_verified_length_pays_for_tokens_as_far_as_scores_support(token_count, quota, rate, expected_percent):
+def test_verified_length_pays_for_tokens_unless_they_are_useless(token_count, quota, rate, expected_percent):
     month = [create_step([1000] * 7 + [rate], [10] * 7 + [quota])] * 100
     rules = PayRules(mean_token_counts={MEMBER_IDS[7]: token_count}, default_token_count=20)
     assert compute_relative_pay(month, pay_rules=rules) == [100] * 7 + [expected_percent]
 
 
 def test_verified_task_compares_a_member_only_with_that_tasks_members():
-    month = [create_step([9000] * 6 + [1000, 1000, 1000, 400, 0] + [9000] * 6)] * 100
-    tasks = dict.fromkeys(MEMBER_IDS[6:10], "tags") | {MEMBER_IDS[10]: "pairs"}
-    assert compute_relative_pay(month)[6:11] == [17, 17, 17, 7, 0]
-    assert compute_relative_pay(month, pay_rules=PayRules(member_tasks=tasks))[6:11] == [100, 100, 100, 60, 0]
+    month = [create_step([9000] * 6 + [1000, 1000, 1000, 400] + [9000] * 6)] * 100
+    tasks = dict.fromkeys(MEMBER_IDS[6:10], "tags")
+    options = {"pay_rules": PayRules(member_tasks=tasks), "model_tasks": THREE_TASKS}
+    assert compute_relative_pay(month, **options)[6:10] == [100, 100, 100, 80]
 
 
 @pytest.mark.parametrize("task_scale", [0.11, 9])
@@ -64,7 +66,9 @@ def test_members_of_a_task_earn_alike_although_some_miss_the_first_steps(task_sc
     ]
     rules = PayRules(member_tasks=dict.fromkeys(MEMBER_IDS[10:14], "tags"))
     expected = [100] * (14 - joiner_count) + [67] * joiner_count
-    assert compute_relative_pay(month, pay_rules=rules) == pytest.approx(expected, abs=5)
+    assert compute_relative_pay(month, pay_rules=rules, model_tasks=THREE_TASKS) == pytest.approx(
+        expected, abs=5
+    )
 
 
 @pytest.mark.parametrize("offset", [0, -500], ids=["converged", "overfitted"])
@@ -115,7 +119,7 @@ def test_equal_members_differ_little_by_chance_whatever_their_number_of_applied_
         month = [create_step(rates, vetoed=[8] if step % 10 else []) for step, rates in enumerate(all_rates)]
         percentages.append(get_percentages(settle_months(month, max_rate_percent=None), 9) * ([1] * 8 + [10]))
     ratios = percentages / np.median(percentages, axis=1, keepdims=True)
-    assert 0.85 <= ratios.min() <= ratios.max() <= 1.15
+    assert 0.95 <= ratios.min() <= ratios.max() <= 1.05
 
 
 def test_useless_member_among_three_earns_nothing():
@@ -152,12 +156,10 @@ def test_paused_month_pays_for_entries_without_sample_counts():
     assert compute_relative_pay([create_step([300, 100], is_migrated=1)], []) == [100, 33]
 
 
-def test_vetoed_samples_earn_nothing_and_their_cost_is_spread_over_three_months():
+def test_vetoed_samples_earn_nothing_in_their_own_month_and_cost_nothing_later():
     month = [create_step(LEARNING_RATES, vetoed=[3])] * 100
-    expected = [50, 17, 0]
-    assert [
-        compute_relative_pay(*[LEARNING_MONTH] * 2, *[month] * count)[3] for count in (1, 2, 3)
-    ] == expected
+    assert compute_relative_pay(LEARNING_MONTH, LEARNING_MONTH, month)[3] == 0
+    assert compute_relative_pay(LEARNING_MONTH, month, LEARNING_MONTH)[3] == 100
 
 
 def test_absence_of_a_third_of_the_batch_changes_no_pay_per_sample():
@@ -165,7 +167,7 @@ def test_absence_of_a_third_of_the_batch_changes_no_pay_per_sample():
     assert compute_relative_pay(month) == [100, 100, 50]
 
 
-@pytest.mark.parametrize("member_count", [6, 9, 60])
+@pytest.mark.parametrize("member_count", [3, 4, 6, 9, 60])
 @pytest.mark.parametrize("starts_month", [False, True])
 def test_member_that_trains_alone_for_600_steps_gains_at_most_15_percent(member_count, starts_month):
     rates = [1000] * member_count
@@ -180,21 +182,49 @@ def test_member_that_trains_alone_for_600_steps_gains_at_most_15_percent(member_
 def test_short_months_do_not_replace_the_month_that_trained_the_model():
     trained_month = [create_step(LEARNING_RATES, absent=[4])] * 1000
     short_month = [create_step(LEARNING_RATES, absent=[0])]
-    assert 0 < compute_relative_pay(trained_month, *[short_month] * 6)[4] <= 1
+    # The last member earns like a joiner, and the first keeps its pay.
+    assert compute_relative_pay(trained_month, *[short_month] * 6) == pytest.approx([100] * 4 + [6], abs=1)
 
 
 def test_samples_count_less_below_a_fifth_of_the_ordinary_squared_norm():
-    norms = np.sqrt([1] * 17 + [0.2, 0.1, 0])
-    month = [
-        create_step([1000] * 20, [100] * 17 + [10] * 3, update_norm=norms * np.sqrt([100] * 17 + [10] * 3))
-    ]
-    percentages = get_percentages(settle_months(month), 20)
-    assert percentages[17:] / percentages[0] == pytest.approx([0.1, 0.025, 0], rel=0.02)
+    norms = np.sqrt([1] * 37 + [0.2, 0.1, 0])
+    month = [create_step([1000] * 40, update_norm=norms * np.sqrt(10))]
+    assert compute_relative_pay(month)[37:] == pytest.approx([100, 25, 0], abs=1)
 
 
 def test_majority_of_newcomers_with_larger_norms_costs_the_founders_nothing():
     norms = np.sqrt([1, 0.6, 1.3] + [6] * 6)
     assert compute_relative_pay([create_step([1000] * 9, update_norm=norms)]) == [100] * 9
+
+
+def create_adjustments(*percents):
+    return tuple(
+        Adjustment(member_id=MEMBER_IDS[1], discount_percent=each, reason="r", timestamp=0, token_sha256="")
+        for each in percents
+    )
+
+
+@pytest.mark.parametrize(
+    ("earlier_percents", "percents", "step_count", "expected_percent"),
+    [
+        ([100], [], 0, 0),
+        ([100], [], 40, 40),
+        ([100], [], 100, 100),
+        ([100, 0], [], 0, 100),
+        ([50], [50], 0, 50),
+        ([50], [20], 50, 65),
+        ([20], [50], 50, 50),
+    ],
+)
+def test_adjustment_applies_once_wherever_its_months_samples_count(
+    earlier_percents, percents, step_count, expected_percent
+):
+    options = {
+        "adjustments": create_adjustments(*percents),
+        "earlier_adjustments": {MONTH_NAMES[0]: create_adjustments(*earlier_percents)},
+    }
+    month = LEARNING_MONTH[:step_count]
+    assert compute_relative_pay(LEARNING_MONTH, month, [], **options)[1] == expected_percent
 
 
 def test_difference_of_totals_is_exact_after_their_sums_have_wrapped():
@@ -217,13 +247,15 @@ def create_random_step(generator, member_count):
         discount=draw_values(0, 0, 500, 990),
         norm_discount=0,
         excluded_count=draw_values(0, 1),
+        backlog=draw_values(0, 0, 5),
+        period_exponent=draw_values(0, 0, 2),
         update_norm=draw_values(0, 1e-9, generator.random(), 3),
     )
 
 
 @pytest.mark.parametrize("has_lengths", [False, True])
-@pytest.mark.parametrize("rule", ["monthly", "smoothed"])
-def test_weights_equal_the_reference_and_require_an_applied_update(rule, has_lengths):
+@pytest.mark.parametrize(("rule", "version"), [("monthly", 4), ("smoothed", 4), ("smoothed", 3)])
+def test_weights_equal_the_reference_and_require_an_applied_update(rule, version, has_lengths):
     generator = random.Random(1)
     for _ in range(120):
         member_count, max_rate_percent = generator.randint(1, 7), generator.choice((None, 100, 120))
@@ -232,15 +264,23 @@ def test_weights_equal_the_reference_and_require_an_applied_update(rule, has_len
             * generator.choice((1, 1, 60))
             for _ in range(generator.randint(1, 6))
         ]
-        adjustments = tuple(
-            Adjustment(member_id="m00", discount_percent=percent, reason="r", timestamp=0, token_sha256="")
-            for percent in generator.sample((0, 33, 100), generator.randint(0, 2))
+        adjustments, *logs = (
+            create_adjustments(*generator.sample((0, 33, 100), generator.randint(0, 2))) for _ in months
         )
+        suspicions = {name: generator.choice((0, 400, 1000)) for name in generator.choice(("a", "ab", "bc"))}
+        model_tasks = ModelTasks(generator.random() < 0.5, suspicions, generator.choice((0, 300)))
         token_counts = {key: generator.choice((3, 17, 256)) for key in MEMBER_IDS[: 5 * has_lengths : 2]}
         tasks = {key: generator.choice("ab") for key in MEMBER_IDS[: 4 * has_lengths]}
         rules = PayRules(mean_token_counts=token_counts, default_token_count=21, member_tasks=tasks)
         settlement = settle_months(
-            *months, rule=rule, max_rate_percent=max_rate_percent, adjustments=adjustments, pay_rules=rules
+            *months,
+            rule=rule,
+            max_rate_percent=max_rate_percent,
+            adjustments=adjustments,
+            version=version,
+            pay_rules=rules,
+            model_tasks=model_tasks,
+            earlier_adjustments=dict(zip(MONTH_NAMES, logs, strict=False)),
         )
         expected = compute_reference_weights(settlement, MEMBER_IDS, months, rule, max_rate_percent, rules)
         assert settlement.weights == dict.fromkeys(settlement.weights, 0) | expected
@@ -251,5 +291,5 @@ def test_weights_equal_the_reference_and_require_an_applied_update(rule, has_len
             for index in entries["member_index"][entries["status"] == Status.APPLIED]
         }
         assert {key for key, cents in settlement.amounts.items() if cents} <= contributors
-        if rule == "smoothed" and contributors and not adjustments:
+        if rule == "smoothed" and contributors and not (adjustments or any(logs)):
             assert settlement.unallocated_cents == 0

@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -18,9 +19,12 @@ from guildhall.accounting.pay.month_totals import Boundary
 from guildhall.accounting.pay.sample_losses import LossCause
 from guildhall.accounting.pay.weighted_totals import measure_step
 from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxSkillLoss, Profile
+from guildhall.accounting.records import encode_record
 from guildhall.api import breakdowns
 from guildhall.api.cost_wording import describe_cost
 from guildhall.client.statements import format_breakdown
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.months import month_history
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
 
@@ -37,9 +41,10 @@ class TableLedger:
 
     def __init__(self, rule="smoothed", sizes=(1000, 1000, 1000), **pay_rules):
         self.store = self.replicas = self.treasury = self
-        self.adjustments, self.read_count = (), 0
+        self.adjustments, self.earlier_adjustments, self.read_count = (), (), 0
         self.months = (Month(FIRST_MONTH, 0, STEP_COUNT),)
-        control = MemoryLedger().control
+        memory_ledger = MemoryLedger()
+        control, self._record = memory_ledger.control, replace(memory_ledger.replicas.records[0], events=())
         changes = [
             events.PolicyChanged(replace(control.policy, target_batch_size=3 * QUOTA)),
             events.PayRulesScheduled(PayRules(settlement_rule=rule, **pay_rules), FIRST_MONTH),
@@ -70,6 +75,15 @@ class TableLedger:
         for step in range(version):
             boundary = boundary.add_entries(self.entries[step], self.batch_sizes[step])
         return boundary
+
+    async def get_records(self, head, start_step, end_step):
+        records = (replace(self._record, step=step, task_losses=()) for step in range(start_step, end_step))
+        return list(map(encode_record, records))
+
+    async def run_transaction(self, conditions, operations):
+        """Returns the adjustments of the first month, which only a later one reads this way."""
+        value = SimpleNamespace(value=msgspec.json.encode(self.earlier_adjustments), mod_revision=1)
+        return SimpleNamespace(values={keys.ADJUSTMENTS + FIRST_MONTH: value})
 
     async def get_control_state(self, head, version):
         return self.control
@@ -124,7 +138,7 @@ def create_lossy_ledger(rule="smoothed"):
 
 @run_async
 async def test_members_share_a_settlement_until_the_revenue_or_an_adjustment_changes(monkeypatch):
-    monkeypatch.setattr(breakdowns, "settle_totals", Mock(wraps=breakdowns.settle_totals))
+    monkeypatch.setattr(month_history, "settle_totals", Mock(wraps=month_history.settle_totals))
     ledger = TableLedger()
     reader = breakdowns.BreakdownReader(ledger)
     view = SimpleNamespace(control=ledger.control, months=ledger.months, epoch=1, head=None)
@@ -143,7 +157,7 @@ async def test_members_share_a_settlement_until_the_revenue_or_an_adjustment_cha
         ),
     )
     assert await list_amounts(600) == [0, 300, 300]
-    assert breakdowns.settle_totals.call_count == 3
+    assert month_history.settle_totals.call_count == 3
 
 
 @pytest.mark.parametrize("rule", ["monthly", "smoothed"])
@@ -215,13 +229,46 @@ async def test_reference_is_the_same_for_every_member():
 
 
 @run_async
-async def test_absence_costs_in_proportion_to_the_weights_of_its_steps():
+async def test_absence_costs_the_same_however_many_others_share_it():
     ledger = TableLedger()
     ledger.set_columns(slice(0, 256), **SKIPPED, reason=Reason.ABSENT)
     for name, value in (SKIPPED | {"reason": Reason.NO_CUSTODIAN}).items():
         ledger.entries[name][512:, :2] = value
-    # A step that applies a third of its batch has a quarter of the full weight.
-    expected = {("absent", None): 40_000, ("no_custodian", None): 20_000}
+    expected = {("absent", None): 25_000, ("no_custodian", None): 50_000}
+    assert get_costs(await ledger.create_breakdown()) == expected
+    # The third member has trained alone in half of the steps.
+    assert get_costs(await ledger.create_breakdown(member_index=2)).keys() == {("training_alone", None)}
+
+
+@run_async
+async def test_adjustment_of_a_counted_month_has_its_own_line_and_reason():
+    ledger = TableLedger()
+    ledger.earlier_adjustments = (
+        Adjustment(
+            member_id=MEMBER_IDS[0], discount_percent=50, reason="Copies", timestamp=0, token_sha256=""
+        ),
+    )
+    ledger.months += (Month("2027-02", STEP_COUNT, STEP_COUNT),)
+    breakdown = await ledger.create_breakdown()
+    assert (get_costs(breakdown), breakdown.amount_cents) == (
+        {("earlier_adjustment", FIRST_MONTH): 50_000},
+        60_000,
+    )
+    assert (breakdown.lines[0].label, breakdown.lines[0].advice) == (
+        f"The operator's discount of 50% on your training in {FIRST_MONTH}",
+        "The operator's reason: Copies",
+    )
+
+
+@run_async
+async def test_skipped_visit_with_a_path_costs_its_quota_and_leaves_no_other_cause():
+    ledger = TableLedger()
+    for offset in 0, 1:
+        columns = SKIPPED | {"sample_count": QUOTA + 2 * offset, "backlog": QUOTA * (offset + 1)}
+        ledger.set_columns(slice(offset, None, 16), **columns, reason=Reason.NO_CUSTODIAN)
+    for offset in range(2, 12):
+        ledger.set_columns(slice(offset, None, 16), sample_count=QUOTA + 2, backlog=22 - 2 * offset)
+    expected = {("no_custodian", None): 12_500, ("caught_up", None): -12_500}
     assert get_costs(await ledger.create_breakdown()) == expected
 
 
@@ -251,7 +298,7 @@ async def test_distant_member_pays_only_for_the_due_steps_that_it_misses():
 @pytest.mark.parametrize(
     ("columns", "expected_costs"),
     [
-        ({"score": SCORE * 2 // 5}, {"score": 40_000}),
+        ({"score": SCORE * 2 // 5}, {"score": 20_000}),
         ({"score": 2 * SCORE}, {"rate_limit": 80_000, "score": -100_000}),
         ({"sample_count": QUOTA // 2, "score": SCORE // 2}, {"data_size": 50_000}),
         (
@@ -275,10 +322,11 @@ async def test_single_cause_has_the_whole_cost(columns, expected_costs):
 
 
 @run_async
-async def test_unverified_size_costs_the_quota_that_verification_would_add():
-    breakdown = await TableLedger(sizes=(2000, 1000, 1000)).create_breakdown()
-    costs = get_costs(breakdown)
-    assert costs["unverified_size", None] == -costs["data_size", None] > 0
+async def test_unverified_size_explains_only_a_quota_below_the_average():
+    ledger = TableLedger(sizes=(2000, 1000, 1000))
+    assert (await ledger.create_breakdown()).lines == []
+    ledger.set_columns(slice(None), sample_count=QUOTA - 1)
+    assert get_costs(await ledger.create_breakdown()) == {("unverified_size", None): 10_000}
 
 
 @run_async

@@ -112,9 +112,9 @@ async def test_invalid_trial_leaves_the_running_one(body, expected_detail):
     [
         ([(VETOED, 900, 0), (PASSED, 900, 900)], "smoothed", 0.5),
         ([(TrialMeasurement(None, 3), 900, 900)], "smoothed", 0.3),
-        # A rate that is a third lower costs nothing, and a rate of 0 costs everything.
-        ([(PASSED, 900, 600)], "smoothed", 0),
-        ([(PASSED, 900, 300)], "smoothed", 0.5),
+        # Among peers, half of the rate costs nothing, and a rate of 0 costs everything.
+        ([(PASSED, 900, 450)], "smoothed", 0),
+        ([(PASSED, 900, 225)], "smoothed", 0.5),
         ([(PASSED, 900, 0)], "smoothed", 1),
         ([(PASSED, 900, 600)], "monthly", 1 / 3),
         # After convergence, the scores are noise.

@@ -52,5 +52,5 @@ def test_report_compares_with_the_nearby_members_of_the_first_cohort(tmp_path, c
     lines = capsys.readouterr().out.splitlines()
     assert "| net score, period 4 | 200 |" in lines
     assert "| net score, standard deviation among nearby | 10 |" in lines
-    assert "| settlement weight, period 4 | 120 |" in lines
+    assert "| settlement weight, period 4 | 100 |" in lines
     assert lines[-1] == "Steps to loss_target=0.25: -"

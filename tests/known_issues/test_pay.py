@@ -111,13 +111,15 @@ def test_unseen_labels_that_score_a_little_above_random_ones_are_not_wrong():
     assert compute_fractions(entries) < 0.4
 
 
-def test_one_of_three_members_gains_at_most_15_percent_by_training_alone():
-    shared, alone = [create_step([1000] * 3)] * 300, [create_step([1000] * 3, absent=[1, 2])] * 600
-    assert 3 * get_percentages(settle_months(shared + alone), 1)[0] <= 115
+def test_one_of_two_members_gains_at_most_15_percent_by_training_alone():
+    shared, alone = [create_step([1000] * 2)] * 300, [create_step([1000] * 2, absent=[1])] * 600
+    assert 2 * get_percentages(settle_months(shared + alone), 1)[0] <= 115
 
 
-def test_one_step_moves_little_if_the_only_remaining_member_is_small_and_repeats_its_rows():
-    columns = {"rates": [1000] * 2, "quotas": [2, 32], "update_norm": np.sqrt([0.1, 32])}
-    shared, after_departure = [create_step(**columns)] * 300, [create_step(**columns, departed=[1])]
+def test_one_step_moves_little_if_nine_of_ten_members_have_left_at_once():
+    shared, after_departure = (
+        [create_step([1000] * 10)] * 100,
+        [create_step([1000] * 10, departed=range(1, 10))],
+    )
     first, second = (get_percentages(settle_months(shared, after_departure * n), 1)[0] for n in (99, 100))
     assert abs(second - first) <= MAX_PERCENT_PER_STEP

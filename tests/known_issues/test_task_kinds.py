@@ -5,34 +5,29 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.pay.month_values import ModelTasks
 from guildhall.data.synthetic import create_probe
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update
 from guildhall.models.factory import build_model
-from tests.support.random_steps import MEMBER_IDS, create_step, get_percentages, settle_months
+from tests.support.random_steps import create_step, get_percentages, settle_months
 from tests.support.task_kinds import MIXED_SPEC
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the service cannot know a protected member's task"
-)
-def test_kinds_earn_alike_without_member_tasks():
-    """These are the scores per sample of three archives, a clinic and a translator in the example."""
-    percentages = get_percentages(settle_months([create_step([127, 127, 128, 14, 12])] * 100), 5)
-    assert percentages.min() >= 0.75 * percentages.max()
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the service cannot know a member's task")
+def test_unrecorded_task_of_shuffled_pairs_earns_little():
+    """These are the scores per sample of three archives, two clinics and the only translator in the example.
 
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its noise exceeds a sixteenth of the median rate"
-)
-def test_only_member_of_a_task_earns_little_for_noise():
-    generator, rules = np.random.default_rng(0), PayRules(member_tasks={MEMBER_IDS[9]: "tags"})
-    month = [create_step(generator.normal([1000] * 9 + [0], 1000)) for _ in range(300)]
-    percentages = get_percentages(settle_months(month, pay_rules=rules), 10)
-    assert percentages[9] <= 0.2 * percentages[0]
+    Its shuffled pairs lower the loss to that of a uniform guess, so its scores resemble a clinic's.
+    """
+    model_tasks = ModelTasks(has_heads=True, suspicions={"records": 0, "tags": 0, "pairs": 1000})
+    month = [create_step([167, 167, 167, 11, 11, 6])] * 100
+    percentages = get_percentages(settle_months(month, model_tasks=model_tasks), 6)
+    if percentages[3] < 0.85 * percentages[0]:
+        pytest.fail("an honest clinic is underpaid")
+    assert percentages[5] <= 0.2 * percentages[0]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the norm limit counts samples, not tokens")

@@ -67,7 +67,7 @@ async def test_month_that_began_after_the_restore_has_no_lost_settlement(monkeyp
 
 @pytest.mark.parametrize(
     ("format_version", "paid_version", "expected_version"),
-    [(3, 1, 1), (3, 2, 2), (4, 2, 2), (4, 1, 3), (5, 2, 3), (3, 3, 3)],
+    [(3, 1, 1), (3, 2, 2), (4, 2, 2), (4, 1, 4), (5, 2, 4), (3, 3, 3), (5, 3, 3), (6, 3, 4)],
 )
 @run_async
 async def test_lost_settlement_of_an_earlier_release_keeps_its_rule(
@@ -78,7 +78,7 @@ async def test_lost_settlement_of_an_earlier_release_keeps_its_rule(
         is_paid = settlement.rule_version == paid_version
         return replace(settlement, amounts={"alder": 1000}) if is_paid else settlement
 
-    monkeypatch.setattr("guildhall.ledger.months.treasury.settle_totals", settle_by_version)
+    monkeypatch.setattr("guildhall.ledger.months.month_history.settle_totals", settle_by_version)
     ledger = await create_restored_ledger()
     ledger.replicas.records[:] = (
         replace(each, format_version=format_version) for each in ledger.replicas.records

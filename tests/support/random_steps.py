@@ -12,6 +12,7 @@ from guildhall.accounting.pay.valuation import RULE_VERSION
 from guildhall.testing.checks.reference_weights import ReferenceStep
 
 MEMBER_IDS = [f"m{-index % 100:02}" for index in range(100)]
+MONTH_NAMES = [f"{2030 + index // 12}-{index % 12 + 1:02}" for index in range(48)]
 REVENUE_CENTS = 10**9
 
 
@@ -42,12 +43,19 @@ def sum_steps(steps, start=None):
 
 
 def settle_boundaries(
-    boundaries, rule="smoothed", max_rate_percent=120, adjustments=(), version=RULE_VERSION, pay_rules=None
+    boundaries,
+    rule="smoothed",
+    max_rate_percent=120,
+    adjustments=(),
+    version=RULE_VERSION,
+    pay_rules=None,
+    **options,
 ):
-    """Settle the month between the last two of boundaries."""
-    history = [compute_month_totals("", 0, 0, MEMBER_IDS, *pair) for pair in itertools.pairwise(boundaries)]
+    """Settle the month between the last two of boundaries. The months have the names of MONTH_NAMES."""
+    pairs = zip(MONTH_NAMES, itertools.pairwise(boundaries), strict=False)
+    history = [compute_month_totals(month, 0, 0, MEMBER_IDS, *pair) for month, pair in pairs]
     terms = rule, max_rate_percent, adjustments, version, get_verified_data(pay_rules)
-    return settle_totals(history[::-1], REVENUE_CENTS, *terms)
+    return settle_totals(history[::-1], REVENUE_CENTS, *terms, **options)
 
 
 def settle_months(*months, **options):

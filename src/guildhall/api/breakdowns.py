@@ -3,21 +3,25 @@
 import asyncio
 import functools
 from collections import Counter
-from dataclasses import dataclass
 
 import numpy as np
 
-from guildhall.accounting.control.adjustments import select_effective_adjustments
+from guildhall.accounting.control.adjustments import Adjustment, select_effective_adjustments
 from guildhall.accounting.control.epochs import get_generation
 from guildhall.accounting.control.months import Month
 from guildhall.accounting.control.state import Member
 from guildhall.accounting.entries import Entries, Status
-from guildhall.accounting.pay.breakdown import ADJUSTMENT, Cost, compute_costs, divide_amount
+from guildhall.accounting.pay.breakdown import (
+    ADJUSTMENT,
+    EARLIER_ADJUSTMENT_CODE,
+    Cost,
+    compute_costs,
+    divide_amount,
+)
 from guildhall.accounting.pay.month_totals import MonthTotals
 from guildhall.accounting.pay.month_values import MonthValues
 from guildhall.accounting.pay.sample_losses import MemberEntries, MonthQuotas
-from guildhall.accounting.pay.settlement import Settlement, settle_totals
-from guildhall.accounting.pay.valuation import RULE_VERSION, value_months
+from guildhall.accounting.pay.settlement import AdjustmentLogs, Settlement
 from guildhall.accounting.profiles import Rules
 from guildhall.api.cost_wording import describe_cost
 from guildhall.ledger.client import LedgerClient
@@ -38,17 +42,12 @@ MAX_PAGE_SIZE = 10_000
 CACHED_MONTH_COUNT = 32
 
 
-@dataclass(frozen=True)
-class _CountedMonths:
-    history: MonthHistory
-    months: list[MonthValues]
-
-
 class BreakdownReader:
     def __init__(self, ledger: LedgerClient) -> None:
         self._ledger = ledger
         # The statements of all members share one entry of each cache.
-        self._counted_months: LoadingCache[_CountedMonths] = LoadingCache(max_size=4)
+        self._histories: LoadingCache[MonthHistory] = LoadingCache(max_size=4)
+        self._counted_months: LoadingCache[list[MonthValues]] = LoadingCache(max_size=4)
         self._settlements: LoadingCache[Settlement] = LoadingCache(max_size=4)
         self._quotas: LoadingCache[MonthQuotas] = LoadingCache(max_size=CACHED_MONTH_COUNT)
 
@@ -56,50 +55,41 @@ class BreakdownReader:
         self, view: LedgerView, month: Month, member: Member, revenue_cents: int, names_subjects: bool
     ) -> Breakdown:
         """names_subjects requires a caller that may read the member's profile."""
-        rule = view.control.get_settlement_rule(month.month)
-        rule_version = RULE_VERSION
-        if month.is_settled:
-            rule_version = (await self._ledger.treasury.get_settlement(month.month)).rule_version
-
-        async def load_counted_months() -> _CountedMonths:
-            history = await load_month_history(
-                self._ledger.store, self._ledger.replicas, view, month, rule, rule_version
-            )
-            terms = rule, history.max_rate_percent, rule_version, history.verified_data
-            return _CountedMonths(history, await asyncio.to_thread(value_months, history.totals, *terms))
-
+        ledger = self._ledger
+        stored = await ledger.treasury.get_settlement(month.month) if month.is_settled else None
+        rule_version = stored.rule_version if stored else None
+        # These determine the terms: the pay rules of a month that has opened are final.
         end_step = view.head.model_version if month.end_step is None else month.end_step
-        key = get_generation(view.epoch), month.month, end_step, rule, rule_version
-        counted = await self._counted_months.get_value(key, load_counted_months)
-        history = counted.history
-        adjustments = await self._ledger.treasury.list_adjustments(month.month)
+        key = get_generation(view.epoch), month.month, end_step, rule_version
+        history = await self._histories.get_value(
+            key, lambda: load_month_history(ledger.store, ledger.replicas, view, month, rule_version)
+        )
+        earlier: AdjustmentLogs
+        if stored:
+            adjustments, earlier = stored.adjustments, stored.earlier_adjustments or {}
+        else:
+            adjustments = await ledger.treasury.list_adjustments(month.month)
+            earlier = await history.read_earlier_adjustments(ledger.store)
+        values_key = key, adjustments, tuple(earlier.items())
+        months = await self._counted_months.get_value(
+            values_key, lambda: asyncio.to_thread(history.value_months, adjustments, earlier)
+        )
         settlement = await self._settlements.get_value(
-            (key, revenue_cents, adjustments),
-            lambda: asyncio.to_thread(
-                settle_totals,
-                history.totals,
-                revenue_cents,
-                rule,
-                history.max_rate_percent,
-                adjustments,
-                rule_version,
-                history.verified_data,
-            ),
+            (values_key, revenue_cents),
+            lambda: asyncio.to_thread(history.settle_month, revenue_cents, adjustments, earlier),
         )
         samples = {
             each.totals.month: await self._read_entries(view, member, each.totals, names_subjects)
-            for each in counted.months
+            for each in months
             if each.totals.entry_counts.get(member.member_id)
         }
         quotas = {
             each.totals.month: await self._read_quotas(view, each.totals.end_step)
-            for each in counted.months
+            for each in months
             if each.totals.month in samples
         }
-        costs = await asyncio.to_thread(
-            compute_costs, settlement, member.member_id, counted.months, quotas, samples
-        )
-        return _describe_costs(settlement, month, member.member_id, counted.months, costs)
+        costs = await asyncio.to_thread(compute_costs, settlement, member.member_id, months, quotas, samples)
+        return _describe_costs(settlement, month, member.member_id, months, costs)
 
     async def _read_quotas(self, view: LedgerView, end_step: int) -> MonthQuotas:
         async def load_quotas() -> MonthQuotas:
@@ -162,5 +152,14 @@ def _describe_costs(
         reference_cents=amount_cents + sum(cost.cents for cost in costs),
         amount_cents=amount_cents,
         cents_by_month=divide_amount(settlement, member_id, months),
-        lines=[describe_cost(cost, adjustment) for cost in costs],
+        lines=[
+            describe_cost(cost, _find_adjustment(settlement, member_id, cost) or adjustment) for cost in costs
+        ],
     )
+
+
+def _find_adjustment(settlement: Settlement, member_id: str, cost: Cost) -> Adjustment | None:
+    """Return the adjustment of an earlier month that has caused cost, if any."""
+    if cost.cause.code != EARLIER_ADJUSTMENT_CODE or not settlement.earlier_adjustments:
+        return None
+    return select_effective_adjustments(settlement.earlier_adjustments[cost.cause.subject or ""])[member_id]

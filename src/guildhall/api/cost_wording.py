@@ -24,7 +24,8 @@ _WORDING = {
     "max_update_norm": ("Vetoes by your limit on the size of a change to the model", _RELAX_RULE),
     "excluded_tasks": (
         "Rows left out because your profile excludes their task{subject}",
-        "While you exclude a task, remove its rows from your files, so that other rows fill your quota. "
+        "Replace those rows with rows of other tasks. If you only remove them, your quota can shrink with "
+        "your data, and you then gain nothing. "
         "Unlabelled text is left out too, unless it names its task; see `guildhall node data`.",
     ),
     "absent": ("None of your machines was connected", "Keep the Guildhall agent running and online."),
@@ -75,7 +76,14 @@ _WORDING = {
     ),
     "score": (
         "How much your data helped the model, compared with the typical member's",
-        "Correctly labelled, varied rows on the cooperative's tasks help most.",
+        "Scores count only against members with the same task, or if a discount or a task that the model "
+        "has not learned puts your labels in doubt. Check your labels, or ask the operator to record your "
+        "task.",
+    ),
+    "training_alone": (
+        "The limit on pay for training while most other members were absent",
+        "You are paid for at most 15% more attendance than the others had. Ask the operator to remove "
+        "members that have stopped for good.",
     ),
     "rate_limit": (
         "The limit on pay per sample",
@@ -93,10 +101,11 @@ _WORDING = {
 
 
 def describe_cost(cost: Cost, adjustment: Adjustment | None) -> BreakdownLine:
-    """adjustment is the operator's decision in force on the member."""
+    """adjustment is the operator's decision that has caused cost, if its kind is adjustment."""
     kind, code, subject = cost.cause
     if kind == "adjustment" and adjustment:
         label = f"The operator's discount of {adjustment.discount_percent}%"
+        label += f" on your training in {subject}" if subject else ""
         advice = f"The operator's reason: {adjustment.reason}"
     elif code in _WORDING:
         template, advice = _WORDING[code]

@@ -136,7 +136,7 @@ def _explain_exclusions(member: Member, entries: Sequence[Entry]) -> Iterator[Ca
         total_count = sum(visit.sample_count for visit in visits)
         message = (
             f"{sum(counts):,} of {total_count:,} samples were left out, because the profile excludes their "
-            "tasks. Remove those rows from the files, so that other rows fill the quota."
+            "tasks. Replace those rows with rows of other tasks, which earn."
         )
         yield Cause("excluded_tasks", message, len(counts))
 

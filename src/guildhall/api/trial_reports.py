@@ -6,7 +6,7 @@ from fractions import Fraction
 
 from guildhall.accounting.control.state import ControlState, Member
 from guildhall.accounting.pay.month_values import value_rate
-from guildhall.accounting.pay.smoothed_rule import MIN_TOLERANCE_DIVISOR
+from guildhall.accounting.pay.quality import PEER_TOLERANCE_DIVISOR
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, list_dropped_rules
 from guildhall.accounting.steps.schedule import compute_profile_interval
 from guildhall.ledger.control.metadata import LedgerView
@@ -29,7 +29,9 @@ def create_report(trial: Trial, view: LedgerView, member: Member, now: float) ->
         kept_pay = Fraction(0)
     elif trial.evaluated_count:
         is_smoothed = control.get_settlement_rule(view.open_month) == "smoothed"
-        kept_pay = step_fraction * _estimate_kept_pay(trial, is_smoothed)
+        recorded_tasks = getattr(control.latest_pay_rules, "member_tasks", None) or {}
+        has_peers = len(control.manifest.model.tasks) == 1 or member.member_id in recorded_tasks
+        kept_pay = step_fraction * _estimate_kept_pay(trial, is_smoothed, has_peers)
     notes = list(_list_notes(trial, control, member, now))
     if step_fraction < 1:
         notes.append(
@@ -65,11 +67,11 @@ def compute_forgone_cents(amount_cents: int, revenue_cents: int, forgone_pay_fra
     return amount_cents - (round(revenue_cents * kept_weight / remaining_weight) if remaining_weight else 0)
 
 
-def _estimate_kept_pay(trial: Trial, is_smoothed: bool) -> Fraction:
-    """The member's present rate stands in for the median, which the smoothed rule compares rates with."""
+def _estimate_kept_pay(trial: Trial, is_smoothed: bool, has_peers: bool) -> Fraction:
+    """The member's present rate stands in for that of its peers, with which the smoothed rule compares it."""
     sample_fraction = Fraction(trial.kept_sample_count, trial.sample_count)
     # Without a gain, as after convergence, the scores are noise and pay follows the samples.
-    if trial.earned_credit <= 0 or not trial.kept_sample_count:
+    if trial.earned_credit <= 0 or not trial.kept_sample_count or (is_smoothed and not has_peers):
         return sample_fraction
     if not is_smoothed:
         return min(max(Fraction(trial.kept_credit, trial.earned_credit), Fraction(0)), Fraction(1))
@@ -77,7 +79,7 @@ def _estimate_kept_pay(trial: Trial, is_smoothed: bool) -> Fraction:
     kept_rate = Fraction(trial.kept_credit, trial.kept_sample_count)
     variation = max(0.0, trial.squared_credit - trial.earned_credit**2 / trial.evaluated_count)
     standard_error = Fraction(math.sqrt(variation)) / trial.sample_count
-    value = value_rate(kept_rate, rate, standard_error, int(rate / MIN_TOLERANCE_DIVISOR))
+    value = value_rate(kept_rate, rate, standard_error, int(rate / PEER_TOLERANCE_DIVISOR))
     return sample_fraction * min(1, value)
 
 

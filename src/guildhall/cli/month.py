@@ -214,5 +214,8 @@ def _print_settlement(settlement: Settlement, currency: Currency) -> None:
         )
     for adjustment in select_effective_adjustments(settlement.adjustments).values():
         print(_describe_adjustment(adjustment))
+    for month, log in (settlement.earlier_adjustments or {}).items():
+        for adjustment in select_effective_adjustments(log).values():
+            print(f"For the training of {month}: {_describe_adjustment(adjustment)}")
     if settlement.settlement_rule == "smoothed" and settlement.start_step == settlement.end_step > 0:
         print("This month has no training, so it pays for the latest months that had some.")

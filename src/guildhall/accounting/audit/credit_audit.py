@@ -1,8 +1,8 @@
 """Compares the balances, settlements and payouts that an export states with its entries."""
 
 from collections import Counter
-from collections.abc import Iterable
-from itertools import pairwise
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import chain, pairwise
 
 import numpy as np
 from msgspec import UNSET
@@ -13,13 +13,14 @@ from guildhall.accounting.control.months import Month, find_month, get_next_mont
 from guildhall.accounting.entries import Entries, Status
 from guildhall.accounting.export_format import Frame, HeaderFrame, MembersFrame, SettlementFrame
 from guildhall.accounting.pay.month_totals import Boundary, MonthTotals, compute_month_totals
+from guildhall.accounting.pay.month_values import SINGLE_TASK
 from guildhall.accounting.pay.settlement import (
     Payout,
     Settlement,
     create_payout,
     settle_totals,
 )
-from guildhall.accounting.pay.valuation import RULE_VERSION
+from guildhall.accounting.pay.valuation import RULE_VERSION, list_counted_months
 from guildhall.accounting.records import Head
 from guildhall.accounting.steps.balances import Balances
 from guildhall.errors import IntegrityError, InvalidInputError
@@ -32,6 +33,8 @@ class CreditAuditor:
         self.status_counts = np.zeros(len(Status), np.int64)
         self.settlements: dict[str, Settlement] = {}
         self.payouts: dict[str, Payout] = {}
+        # What verify_totals could not verify.
+        self.unverified: list[str] = []
         self._header = header
         self._step_count = 0
         self._totals = Boundary.create_empty()
@@ -74,6 +77,11 @@ class CreditAuditor:
         for month in self._header.months:
             if month.is_settled and month.month not in self.settlements:
                 raise IntegrityError(f"the settlement of month={month.month} is missing")
+        self.unverified = [
+            statement
+            for settlement in self.settlements.values()
+            for statement in _verify_earlier_adjustments(settlement, self.settlements, history)
+        ]
 
     def _verify_balances(self, members: MembersFrame, balances: Balances) -> None:
         if self._step_count != self._header.head.model_version:
@@ -113,6 +121,8 @@ class CreditAuditor:
             settlement.adjustments,
             min(max(1, settlement.rule_version), RULE_VERSION),
             settlement.verified_data or None,
+            settlement.model_tasks or SINGLE_TASK,
+            settlement.earlier_adjustments or None,
         )
         for name in Settlement.__struct_fields__:
             if getattr(settlement, name) != getattr(expected, name):
@@ -135,11 +145,31 @@ def _verify_months(months: tuple[Month, ...], first_month: str, head: Head) -> N
 
 
 def _verify_adjustments(settlement: Settlement) -> None:
-    for adjustment in settlement.adjustments:
+    for adjustment in chain(settlement.adjustments, *(settlement.earlier_adjustments or {}).values()):
         try:
             validate_adjustment(adjustment)
         except InvalidInputError as error:
             raise IntegrityError(f"month={settlement.month} has an invalid adjustment: {error}") from error
+
+
+def _verify_earlier_adjustments(
+    settlement: Settlement, settlements: Mapping[str, Settlement], history: Sequence[MonthTotals]
+) -> Iterator[str]:
+    """Yield what is unverified. A month that was settled after a later one can have further adjustments."""
+    if settlement.model_tasks is UNSET:
+        return
+    history = [totals for totals in history if totals.month <= settlement.month]
+    for totals in list_counted_months(history, settlement.rule_version):
+        if (month := totals.month) == settlement.month:
+            continue
+        log = (settlement.earlier_adjustments or {}).get(month, ())
+        statement = f"the settlement of month={settlement.month} applies {len(log)} adjustments of {month=}"
+        if month not in settlements:
+            yield from [f"{statement}, which is not settled"] if log else []
+        elif (final_log := settlements[month].adjustments)[: len(log)] != log:
+            raise IntegrityError(f"{statement}, which that month does not have")
+        elif final_log != log:
+            yield f"{statement} instead of {len(final_log)}, which is right only if it was settled first"
 
 
 def _verify_payouts(frame: SettlementFrame) -> None:

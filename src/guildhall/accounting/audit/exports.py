@@ -149,7 +149,7 @@ class LedgerAudit:
             settlements=auditor.settlements,
             payouts=auditor.payouts,
             pending_events=header.pending_events or (),
-            unverified=unverified,
+            unverified=unverified + auditor.unverified,
         )
         if self._earlier:
             _verify_treasury_retained(self._earlier, report)

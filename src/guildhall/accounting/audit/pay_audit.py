@@ -1,5 +1,6 @@
 """Reproduces the periods, quotas, discounts and settlement terms of an export from its earlier records."""
 
+from collections import deque
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -8,7 +9,7 @@ from msgspec import UNSET
 from guildhall.accounting.audit.legacy_discounts import LegacyDiscounts
 from guildhall.accounting.control.events import PayRulesAdopted
 from guildhall.accounting.control.months import Month, get_month_of_step
-from guildhall.accounting.control.pay_rules import get_verified_data
+from guildhall.accounting.control.pay_rules import PayRules, get_verified_data
 from guildhall.accounting.control.quotas import QUOTA_CHANGES, allocate_batch
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, create_entries
@@ -17,8 +18,9 @@ from guildhall.accounting.pay.discounts import (
     compute_norm_discounts,
     has_free_norm_discount,
 )
+from guildhall.accounting.pay.model_tasks import WINDOW_STEP_COUNT, list_window_steps, measure_model_tasks
 from guildhall.accounting.pay.settlement import Settlement
-from guildhall.accounting.pay.valuation import RULE_VERSION, list_rule_versions
+from guildhall.accounting.pay.valuation import FIRST_CALENDAR_RULE_VERSION, RULE_VERSION, list_rule_versions
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
 from guildhall.accounting.steps import earlier_schedule, schedule
 from guildhall.accounting.steps.schedule import (
@@ -53,11 +55,15 @@ class PayAuditor:
         self._step_count_without_rules = 0
         # By rule version, the last end_step of a month that it can have settled.
         self._last_end_steps: dict[int, int] = {}
+        self._window: deque[StepRecord] = deque(maxlen=WINDOW_STEP_COUNT)
+        # By the first end_step of a month to which each value applies.
+        self._model_tasks = {0: measure_model_tasks(genesis, 0, ())}
 
     def verify_step(self, record: StepRecord, entries: Entries, control: ControlState) -> None:
         """entries must have passed verify_entries with control."""
         self._control, self._step_count = control, record.step + 1
         self._last_end_steps |= dict.fromkeys(list_rule_versions(record.format_version), self._step_count)
+        self._measure_model_tasks(record, control)
         changes = [event.change for event in record.events]
         if any(isinstance(change, QUOTA_CHANGES) for change in changes):
             self._allocation = allocate_batch(control)
@@ -99,16 +105,6 @@ class PayAuditor:
             if (month := get_month_of_step(months, step).month) < first_month:
                 raise IntegrityError(f"{step=} of {month=} adopts the pay rules of {first_month=}")
         for settlement in settlements:
-            rules = self._rules[max(step for step in self._rules if step < settlement.end_step)]
-            terms = {
-                "max_rate_percent": rules.max_rate_percent if rules else None,
-                "verified_data": get_verified_data(rules) or UNSET,
-            }
-            for name, expected in terms.items():
-                if (actual := getattr(settlement, name)) != expected:
-                    raise IntegrityError(
-                        f"the settlement of month={settlement.month} has {name}={actual}; expected {expected}"
-                    )
             if (
                 version := settlement.rule_version
             ) < RULE_VERSION and settlement.settlement_rule == "smoothed":
@@ -117,23 +113,32 @@ class PayAuditor:
                 if settlement.end_step > self._last_end_steps.get(version, 0):
                     raise IntegrityError(f"{statement}, but the month ended after {upgrade}")
                 unverified.append(f"{statement}, which is right only if it preceded {upgrade}")
+            follows_calendar = settlement.rule_version >= FIRST_CALENDAR_RULE_VERSION
+            if not follows_calendar:
+                step = max(step for step in self._rules if step < settlement.end_step)
+                _verify_pay_rules(settlement, self._rules[step])
+            elif settlement.settlement_rule == "smoothed":
+                step = max(step for step in self._model_tasks if step <= settlement.end_step)
+                _verify_term(settlement, "model_tasks", self._model_tasks[step])
             # Until training resumes, the chain can lack the schedule of the month's rule.
             if latest or self._step_count - settlement.start_step > MAX_UNPINNED_STEP_COUNT:
-                self._verify_settlement_rule(settlement, latest or self._control)
+                control = latest or self._control
+                _verify_term(settlement, "settlement_rule", control.get_settlement_rule(settlement.month))
+                if follows_calendar:
+                    _verify_pay_rules(settlement, control.get_pay_rules(settlement.month))
             else:
                 unverified.append(
-                    f"settlement_rule={settlement.settlement_rule} of month={settlement.month}, "
-                    "because the export lacks the pending events"
+                    f"settlement_rule={settlement.settlement_rule} of month={settlement.month}"
+                    f"{' and its pay rules' * follows_calendar}, because the export lacks the pending events"
                 )
         return unverified
 
-    def _verify_settlement_rule(self, settlement: Settlement, control: ControlState) -> None:
-        expected = control.get_settlement_rule(settlement.month)
-        if settlement.settlement_rule != expected:
-            raise IntegrityError(
-                f"the settlement of month={settlement.month} has "
-                f"settlement_rule={settlement.settlement_rule}; expected {expected}"
-            )
+    def _measure_model_tasks(self, record: StepRecord, control: ControlState) -> None:
+        self._window.append(record)
+        if list_window_steps(self._step_count).stop == self._step_count:
+            model_tasks = measure_model_tasks(control, self._step_count, self._window)
+            if model_tasks != next(reversed(self._model_tasks.values())):
+                self._model_tasks[self._step_count] = model_tasks
 
     def _verify_periods(self, record: StepRecord, entries: Entries, control: ControlState) -> None:
         step, indexes = record.step, entries["member_index"]
@@ -189,3 +194,15 @@ class PayAuditor:
                     f"step={record.step}: entry of member_id={list(quotas)[row]!r} has "
                     f"{name}={entries[name][row]}; expected {expected[name][row]}"
                 )
+
+
+def _verify_term(settlement: Settlement, name: str, expected: object) -> None:
+    if (actual := getattr(settlement, name)) != expected:
+        raise IntegrityError(
+            f"the settlement of month={settlement.month} has {name}={actual}; expected {expected}"
+        )
+
+
+def _verify_pay_rules(settlement: Settlement, rules: PayRules | None) -> None:
+    _verify_term(settlement, "max_rate_percent", rules.max_rate_percent if rules else None)
+    _verify_term(settlement, "verified_data", get_verified_data(rules) or UNSET)

@@ -16,7 +16,7 @@ from guildhall.accounting.control.model_changes import (
     has_new_outputs,
     require_same_cooperative,
 )
-from guildhall.accounting.control.pay_rules import PayRules, SettlementRule, apply_patch
+from guildhall.accounting.control.pay_rules import PayRules, SettlementRule, apply_patch, create_patch
 from guildhall.accounting.control.restores import RestoreState
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
@@ -108,6 +108,15 @@ class Member(Struct, frozen=True, array_like=True):
         return self.nodes[node_id]
 
 
+class ReplacedPayRules(Struct, frozen=True):
+    """The rules of the months before end_month, as the arguments of apply_patch for their successor."""
+
+    end_month: str
+    # None if those months had no rules.
+    patch: PayRules | None
+    cleared_member_ids: tuple[str, ...]
+
+
 class ControlState(Struct, frozen=True, kw_only=True):
     sequence: int
     manifest: Manifest
@@ -125,6 +134,8 @@ class ControlState(Struct, frozen=True, kw_only=True):
     scheduled_pay_rules: events.PayRulesScheduled | None = None
     # By the first month of each adoption that names one, in order; read it through get_settlement_rule.
     settlement_rules: dict[str, SettlementRule] = {}
+    # In order, from event format version 6 on; read it through get_pay_rules.
+    replaced_pay_rules: tuple[ReplacedPayRules, ...] = ()
     # None if a release before 0.3.0 created the ledger; read it through currency.
     currency_decimal_count: int | None = None
     # In index order, departed members included.
@@ -174,6 +185,16 @@ class ControlState(Struct, frozen=True, kw_only=True):
         if (schedule := self.scheduled_pay_rules) and schedule.rules.settlement_rule is not UNSET:
             rules = rules | {schedule.first_month: schedule.rules.settlement_rule}
         return next((rules[first] for first in reversed(rules) if first <= month), "monthly")
+
+    def get_pay_rules(self, month: str) -> PayRules | None:
+        """Return those in force in month by the calendar. No earlier release may have replaced them."""
+        if (schedule := self.scheduled_pay_rules) and schedule.first_month <= month:
+            return schedule.rules
+        rules = self.pay_rules
+        for replaced in reversed(self.replaced_pay_rules):
+            if month < replaced.end_month:
+                rules = replaced.patch and apply_patch(rules, replaced.patch, replaced.cleared_member_ids)
+        return rules
 
     def find_earlier_model(self, model_version: int) -> EarlierModel | None:
         """Return the model of model_version, or None if that is the current one."""
@@ -399,7 +420,7 @@ def _apply_change(state: ControlState, event: events.Event, datasets: DatasetInd
                 change = events.PayRulesScheduled(rules, first_month)
             return replace(state, scheduled_pay_rules=change)
         case events.PayRulesAdopted(first_month):
-            return _adopt_pay_rules(state, first_month)
+            return _adopt_pay_rules(state, first_month, event.format_version)
         case events.CurrencyDecimalsRecorded(decimal_count):
             currency = state.currency
             # A new ledger's count can differ from that of an older ledger which recorded none.
@@ -441,7 +462,7 @@ def _apply_change(state: ControlState, event: events.Event, datasets: DatasetInd
             return replace(state, restore=replace(state.restore, needs_reconciliation=False))
 
 
-def _adopt_pay_rules(state: ControlState, first_month: str) -> ControlState:
+def _adopt_pay_rules(state: ControlState, first_month: str, format_version: int) -> ControlState:
     if (schedule := state.scheduled_pay_rules) is None or schedule.first_month != first_month:
         raise ConflictError(f"no pay rules are scheduled for first_month={first_month}")
     rules = schedule.rules
@@ -449,6 +470,10 @@ def _adopt_pay_rules(state: ControlState, first_month: str) -> ControlState:
         state = replace(state, settlement_rules=state.settlement_rules | {first_month: rules.settlement_rule})
     elif state.pay_rules:
         rules = rules.fill_settlement_rule(state.pay_rules.settlement_rule)
+    if format_version >= 6 and first_month > state.manifest.first_month:
+        patch = create_patch(rules, state.pay_rules) if state.pay_rules else (None, ())
+        replaced = (*state.replaced_pay_rules, ReplacedPayRules(first_month, *patch))
+        state = replace(state, replaced_pay_rules=replaced)
     return replace(state, pay_rules=rules, scheduled_pay_rules=None)
 
 

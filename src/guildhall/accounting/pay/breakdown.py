@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from guildhall.accounting.entries import Status
-from guildhall.accounting.pay.month_values import MonthValues, compute_weight
+from guildhall.accounting.pay.month_values import MonthValues, Rational, compute_weight
 from guildhall.accounting.pay.sample_losses import LossCause, MemberEntries, MonthQuotas, attribute_losses
 from guildhall.accounting.pay.settlement import Settlement, allocate_revenue
 from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
@@ -20,6 +20,9 @@ SAMPLE_LENGTH = LossCause("quota", "sample_length")
 SCORE = LossCause("score", "score")
 RATE_LIMIT = LossCause("rate_limit", "rate_limit")
 ADJUSTMENT = LossCause("adjustment", "adjustment")
+TRAINING_ALONE = LossCause("rate_limit", "training_alone")
+# The subject of such a cause is the month.
+EARLIER_ADJUSTMENT_CODE = "earlier_adjustment"
 SCALING = LossCause("scaling", "scaling")
 
 
@@ -43,11 +46,11 @@ def compute_costs(
     The costs lead to the amount from the reference, which is the same for all members: what one that was
     always enrolled would receive if all had the average quota, the median rate and no loss.
     """
-    own_enrollment = total_enrollment = full_enrollment = full_weight = Fraction(0)
+    own_enrollment = total_enrollment = full_enrollment = counted_enrollment = full_weight = Fraction(0)
     weights: defaultdict[LossCause, Fraction] = defaultdict(Fraction)
     step_counts: defaultdict[LossCause, Fraction] = defaultdict(Fraction)
     for month in months:
-        enrollments, max_enrollment = _count_enrollments(month)
+        enrollments, max_enrollment = _count_enrollments(settlement, month)
         own_enrollment += month.paid_fraction * enrollments.get(member_id, 0)
         total_enrollment += month.paid_fraction * sum(enrollments.values())
         full_enrollment += month.paid_fraction * max_enrollment
@@ -68,10 +71,21 @@ def compute_costs(
         novel_value, length = sample_value * applied_count * novelty, month.length_factors.get(member_id, 1)
         weights[SAMPLE_LENGTH] += factor * novel_value * (1 - length)
         weights[SCORE] += factor * (int(novel_value * length) - value)
-        weights[RATE_LIMIT] += factor * (value - month.limited_values.get(member_id, 0))
+        limited_weight = factor * month.limited_values.get(member_id, 0)
+        weights[RATE_LIMIT] += factor * value - limited_weight
+        attendance_factor = month.attendance_factors.get(member_id, 1)
+        weights[TRAINING_ALONE] += limited_weight * (1 - attendance_factor)
+        cause = LossCause("adjustment", EARLIER_ADJUSTMENT_CODE, totals.month)
+        weights[cause] += (
+            limited_weight * attendance_factor * (1 - month.adjustment_factors.get(member_id, 1))
+        )
+        counted_enrollment += factor * enrollments[member_id]
     weights[ADJUSTMENT] += compute_weight(months, member_id) - settlement.weights.get(member_id, 0)
     enrollment_price = (settlement.revenue_cents - settlement.unallocated_cents) / (total_enrollment or 1)
     price = enrollment_price * own_enrollment / (full_weight or 1)
+    if _counts_plain_samples(settlement, months):
+        # Every member's samples have one price, and its factors say which of its steps as a member count.
+        price, own_enrollment = enrollment_price, counted_enrollment
     costs = [Cost(cause, round(price * each), round(step_counts[cause])) for cause, each in weights.items()]
     costs.append(Cost(NOT_ENROLLED, round(enrollment_price * (full_enrollment - own_enrollment)), 0))
     unscaled_cents = round(enrollment_price * full_enrollment) - sum(cost.cents for cost in costs)
@@ -85,11 +99,21 @@ def divide_amount(settlement: Settlement, member_id: str, months: Sequence[Month
     return allocate_revenue(settlement.amounts.get(member_id, 0), weights)
 
 
-def _count_enrollments(month: MonthValues) -> tuple[Mapping[str, int], int]:
+def _counts_plain_samples(settlement: Settlement, months: Sequence[MonthValues]) -> bool:
+    """Return whether version 4 of the smoothed rule has valued months."""
+    return bool(settlement.model_tasks) and all(each.totals.applied_count for each in months)
+
+
+def _count_enrollments(settlement: Settlement, month: MonthValues) -> tuple[Mapping[str, Rational], Rational]:
     """Return the enrollments by member_id, and that of a member that was always enrolled."""
     totals = month.totals
     if month.is_weighted:
         return {key: each.enrollment for key, each in totals.members.items()}, totals.cooperative.enrollment
+    if _counts_plain_samples(settlement, [month]):
+        quota = Fraction(totals.cooperative.enrollment, totals.cooperative.weight)
+        return {
+            key: quota * each.step_count for key, each in totals.members.items()
+        }, quota * totals.step_count
     return totals.entry_counts, totals.end_step - totals.start_step
 
 

@@ -1,7 +1,7 @@
 """What each member supplied in one month: the only input from the entries that a settlement needs."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -54,6 +54,18 @@ class MonthTotals:
     sample_counts: dict[str, SampleCounts]
     # The number of steps in which the member was enrolled.
     entry_counts: dict[str, int]
+    # credit + penalty.
+    absolute_scores: dict[str, int] = field(default_factory=dict)
+
+    @property
+    def average_quota(self) -> int:
+        """In thousandths of a sample. The month must have applied samples."""
+        return self.cooperative.enrollment // self.cooperative.weight
+
+    @property
+    def step_count(self) -> int:
+        """The steps with applied samples, as far as one member was enrolled in them."""
+        return max(member.step_count for member in self.members.values())
 
     @property
     def applied_count(self) -> int:
@@ -84,4 +96,5 @@ def compute_month_totals(
         net_scores=subtract_counters(first.credit - first.penalty, last.credit - last.penalty),
         sample_counts={key: SampleCounts(applied[key], vetoed[key]) for key in member_ids},
         entry_counts=subtract_counters(start.entry_counts, end.entry_counts),
+        absolute_scores=subtract_counters(first.credit + first.penalty, last.credit + last.penalty),
     )

@@ -4,11 +4,17 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from fractions import Fraction
 
+from msgspec import Struct
+
 from guildhall.accounting.pay.month_totals import MonthTotals
 
 # Most values are integers, whose arithmetic is much faster.
 Rational = Fraction | int
 
+# Rates, relative norms and coefficients are floored to multiples of its inverse.
+PRECISION = 10**15
+# The unit of quantities in thousandths.
+SCALE = 1000
 # A member's value reaches 0 no sooner than this many deviations below the median rate.
 MIN_SCALE_DEVIATIONS = 5
 # This many tolerances of a negative rate cost nothing further. A converged model has memorized the earlier
@@ -16,9 +22,23 @@ MIN_SCALE_DEVIATIONS = 5
 IGNORED_NEGATIVE_DEVIATIONS = 10
 
 
+class ModelTasks(Struct, frozen=True):
+    """The model's tasks at the end of a month; see model_tasks.measure_model_tasks."""
+
+    has_heads: bool
+    # By the name of each task, in thousandths: the evidence that its labels are wrong, or not yet tested.
+    suspicions: dict[str, int]
+    # Likewise, the evidence that some task's labels have made it worse than it was untrained.
+    harm: int = 0
+
+
+# Describes a model with one task, which it has learned.
+SINGLE_TASK = ModelTasks(has_heads=False, suspicions={"task": 0})
+
+
 @dataclass(frozen=True)
 class MonthValues:
-    """One counted month. A member's weight is the sum over such months of factor * limited_value."""
+    """One counted month. A member's weight sums limited_value, times the three kinds of factor."""
 
     totals: MonthTotals
     # The value of one unit of SampleCounts at the median rate.
@@ -35,6 +55,10 @@ class MonthValues:
     is_weighted: bool = False
     # Both kinds of value include this factor for the verified length of the samples. The default is 1.
     length_factors: Mapping[str, Fraction] = field(default_factory=dict)
+    # The values include neither of these. The second is for the operator's adjustment of this month, if a
+    # later one is settled. The default is 1.
+    attendance_factors: Mapping[str, Rational] = field(default_factory=dict)
+    adjustment_factors: Mapping[str, Rational] = field(default_factory=dict)
 
 
 def compute_weight(months: Sequence[MonthValues], member_id: str, is_limited: bool = True) -> int:
@@ -44,8 +68,16 @@ def compute_weight(months: Sequence[MonthValues], member_id: str, is_limited: bo
     for month in months:
         value = (month.limited_values if is_limited else month.values).get(member_id, 0)
         top, bottom = month.factors.get(member_id, 0).as_integer_ratio()
+        for factors in month.attendance_factors, month.adjustment_factors:
+            if (factor := factors.get(member_id)) is not None:
+                top, bottom = top * factor.numerator, bottom * factor.denominator
         numerator, denominator = numerator * bottom + top * value * denominator, denominator * bottom
     return -(-numerator // denominator)
+
+
+def compute_ramp(value: int, start: int, end: int) -> Rational:
+    """Return 0 up to start, 1 from end on, and the linear interpolation between them."""
+    return 0 if value <= start else 1 if value >= end else Fraction(value - start, end - start)
 
 
 def value_rate(

@@ -16,6 +16,7 @@ from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.pay.discount_causes import infer_discount_code
 from guildhall.accounting.profiles import ExcludeTask, Rules, SkillRule, get_omitted_task_names
+from guildhall.accounting.steps.schedule import MISSED_REASONS
 from guildhall.formats.entries import (
     DISCOUNT_SCALE,
     compute_sample_discounts,
@@ -104,18 +105,14 @@ def attribute_losses(
     entry_count is the member's number of entries in the month.
     """
     scale = Fraction(entry_count, len(sample.entries))
-    # The quota that verification would add is known only for the steps that have the last step's quotas.
-    is_current = sample.average_quotas == sample.average_quotas[-1]
-    unverified_count = DISCOUNT_SCALE * quotas.compute_unverified_quota(member_id)
     losses = defaultdict[LossCause, Loss](Loss)
-    losses[UNVERIFIED_SIZE].sample_count = scale * unverified_count * int(sample.weights[is_current].sum())
     caught_up_counts = _count_caught_up_samples(sample)
     caught_up_count = DISCOUNT_SCALE * int(sample.weights @ caught_up_counts)
     losses[CAUGHT_UP] = Loss(
         -scale * caught_up_count, scale * int(np.count_nonzero(sample.weights * caught_up_counts))
     )
     sample = sample.select_rows(sample.weights > 0)
-    visited = sample.select_rows(sample.entries["sample_count"] > 0)
+    visited = sample.select_rows(_has_supplied_samples(sample.entries))
     if average_count := int(visited.weights * get_periods(visited.entries) @ visited.average_quotas):
         relative_quota = Fraction(
             DISCOUNT_SCALE * int(visited.weights @ visited.entries["sample_count"]) - caught_up_count,
@@ -125,7 +122,15 @@ def attribute_losses(
         relative_quota = DISCOUNT_SCALE * quotas.quotas.get(member_id, 0) / quotas.average_quota or Fraction(
             1
         )
-    quota_loss = full_count * (1 - relative_quota) - losses[UNVERIFIED_SIZE].sample_count
+    quota_loss = full_count * (1 - relative_quota)
+    # Verification can explain only a quota below the average, and is known only for the last step's quotas.
+    if quota_loss > 0:
+        current_weight = int(sample.weights[sample.average_quotas == sample.average_quotas[-1:]].sum())
+        unverified_count = (
+            scale * DISCOUNT_SCALE * quotas.compute_unverified_quota(member_id) * current_weight
+        )
+        losses[UNVERIFIED_SIZE].sample_count = min(quota_loss, max(Fraction(0), unverified_count))
+        quota_loss -= losses[UNVERIFIED_SIZE].sample_count
     for cause, sample_count, step_count in (
         *_list_withheld_samples(sample, relative_quota),
         *_list_excluded_samples(sample),
@@ -142,11 +147,16 @@ def attribute_losses(
     return dict(losses) | {LossCause("quota", code): Loss(remainder)}
 
 
+def _has_supplied_samples(entries: Entries) -> NDArray[np.bool_]:
+    """The path of a missed visit can include samples of the backlog, which remain in it."""
+    return np.asarray((entries["sample_count"] > 0) & ~np.isin(entries["reason"], MISSED_REASONS))
+
+
 def _count_caught_up_samples(sample: MemberEntries) -> NDArray[np.int64]:
     """A visit takes those from the backlog of the previous step's entry, if sample has that."""
     backlogs = sample.entries["backlog"].astype(np.int64)
     is_known = (np.diff(sample.steps, prepend=sample.steps[:1]) == 1) & (sample.entries["sample_count"] > 0)
-    return np.asarray(-np.diff(backlogs, prepend=0) * is_known, np.int64)
+    return np.asarray(-np.diff(backlogs, prepend=0).clip(max=0) * is_known, np.int64)
 
 
 def _list_withheld_samples(
@@ -159,9 +169,10 @@ def _list_withheld_samples(
         is_withheld & ~np.isin(entries["reason"], (Reason.NOT_DUE, Reason.ALL_EXCLUDED))
     )
     entries = sample.entries
-    used_counts = DISCOUNT_SCALE * sample.weights * count_used_samples(entries)
+    has_supplied = _has_supplied_samples(entries)
+    used_counts = DISCOUNT_SCALE * sample.weights * count_used_samples(entries) * has_supplied
     average_counts = sample.weights * sample.average_quotas * get_periods(entries)
-    average_counts[entries["sample_count"] > 0] = 0
+    average_counts[has_supplied] = 0
     columns = entries[["status", "reason", "profile_version", "rule_index"]].tolist()
     rows_by_cause = defaultdict(list)
     for row, (status, reason, profile_version, rule_index) in enumerate(columns):
@@ -180,7 +191,9 @@ def _list_withheld_samples(
 
 
 def _list_excluded_samples(sample: MemberEntries) -> Iterator[tuple[LossCause, Fraction, int]]:
-    sample = sample.select_rows(sample.entries["excluded_count"] > 0)
+    sample = sample.select_rows(
+        (sample.entries["excluded_count"] > 0) & _has_supplied_samples(sample.entries)
+    )
     for version in np.unique(sample.entries["exclusion_version"]).tolist():
         group = sample.select_rows(sample.entries["exclusion_version"] == version)
         subject = ", ".join(sorted(get_omitted_task_names(sample.rules.get(version, ())))) or None

@@ -1,6 +1,7 @@
 """Division of a month's revenue among members, in exact integer arithmetic."""
 
 from collections.abc import Mapping, Sequence
+from fractions import Fraction
 
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
@@ -8,11 +9,14 @@ from msgspec.structs import replace
 from guildhall.accounting.control.adjustments import Adjustment, select_effective_adjustments
 from guildhall.accounting.control.pay_rules import SettlementRule, VerifiedData
 from guildhall.accounting.pay.month_totals import MonthTotals
-from guildhall.accounting.pay.month_values import compute_weight
+from guildhall.accounting.pay.month_values import SINGLE_TASK, ModelTasks, compute_weight
 from guildhall.accounting.pay.valuation import RULE_VERSION, value_months
 from guildhall.errors import IntegrityError, InvalidInputError
 
 MAX_REVENUE_CENTS = 10**30
+
+# By month: every decision of the operator on that month, in order.
+AdjustmentLogs = dict[str, tuple[Adjustment, ...]]
 
 
 class Settlement(Struct, frozen=True, kw_only=True):
@@ -39,6 +43,10 @@ class Settlement(Struct, frozen=True, kw_only=True):
     net_scores: dict[str, int] = {}
     # The result of get_verified_data for the month's pay rules, unless that is empty.
     verified_data: dict[str, VerifiedData] | UnsetType = UNSET
+    # These two are set only from version 4 of the smoothed rule on. The second has the counted earlier months
+    # that had adjustments when this one was settled, unless there are none.
+    model_tasks: ModelTasks | UnsetType = UNSET
+    earlier_adjustments: AdjustmentLogs | UnsetType = UNSET
 
     def get_positive_net_score(self, member_id: str) -> int:
         if self.net_scores:
@@ -118,6 +126,24 @@ def compute_settlement(
     return settlement
 
 
+def compute_adjustment_factors(
+    adjustments: tuple[Adjustment, ...], earlier_adjustments: AdjustmentLogs
+) -> dict[str, dict[str, Fraction]]:
+    """Return, by earlier month and member_id, what that month's adjustment leaves beyond the settled one's.
+
+    So the larger of the two discounts applies to a month's samples, and a repeated decision counts once.
+    """
+    current = {key: each.discount_percent for key, each in select_effective_adjustments(adjustments).items()}
+    return {
+        month: {
+            key: Fraction(100 - each.discount_percent, 100 - current.get(key, 0))
+            for key, each in select_effective_adjustments(log).items()
+            if each.discount_percent > current.get(key, 0)
+        }
+        for month, log in earlier_adjustments.items()
+    }
+
+
 def settle_totals(
     history: Sequence[MonthTotals],
     revenue_cents: int,
@@ -126,10 +152,17 @@ def settle_totals(
     adjustments: tuple[Adjustment, ...] = (),
     rule_version: int = RULE_VERSION,
     verified_data: Mapping[str, VerifiedData] | None = None,
+    model_tasks: ModelTasks = SINGLE_TASK,
+    earlier_adjustments: AdjustmentLogs | None = None,
 ) -> Settlement:
     """Settle the month of history[0]; see value_months."""
     totals = history[0]
-    months = value_months(history, rule, max_rate_percent, rule_version, verified_data)
+    uses_version_4 = rule == "smoothed" and rule_version >= 4
+    logs = (earlier_adjustments or {}) if uses_version_4 else {}
+    logs = {month: log for month, log in sorted(logs.items()) if log and month < totals.month}
+    factors = compute_adjustment_factors(adjustments, logs)
+    months = value_months(history, rule, max_rate_percent, rule_version, verified_data, model_tasks, factors)
+    counted_names = {each.totals.month for each in months}
     effective_adjustments = select_effective_adjustments(adjustments)
     weights, excess_scores = {}, {}
     for member_id in sorted(totals.net_scores):
@@ -148,6 +181,8 @@ def settle_totals(
         adjustments=adjustments,
         net_scores=totals.net_scores if rule == "smoothed" or adjustments else {},
         verified_data=dict(verified_data or {}) or UNSET,
+        model_tasks=model_tasks if uses_version_4 else UNSET,
+        earlier_adjustments={month: log for month, log in logs.items() if month in counted_names} or UNSET,
     )
 
 

@@ -1,92 +1,39 @@
-"""The smoothed rule. Every quantity is continuous in the weighted totals, so a few steps change little.
+"""Version 4 of the smoothed rule: weight = samples * length * quality * attendance factor.
 
-journal/continuous-settlement.md defines it, and has the measurements.
+A sample counts the same in every step, so no member's pay depends on who shared its steps. Every quantity is
+continuous in the totals, so a few steps change little. journal/settlement-rule-4.md has the formulas.
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from fractions import Fraction
 
 from guildhall.accounting.control.pay_rules import LENGTH_SCALE, VerifiedData
+from guildhall.accounting.pay.band_means import compute_band_mean, compute_band_means_of_others
 from guildhall.accounting.pay.month_totals import MonthTotals
-from guildhall.accounting.pay.month_values import MonthValues, Rational, value_rate
-from guildhall.accounting.pay.weighted_totals import FULL_STEP_WEIGHT, MemberTotals
+from guildhall.accounting.pay.month_values import PRECISION, SCALE, ModelTasks, MonthValues, Rational
+from guildhall.accounting.pay.quality import Quality, measure_qualities
+from guildhall.accounting.pay.weighted_totals import FULL_STEP_WEIGHT
 
-# A month counts this many times, less the sizes of the later months.
+# A month's scores count this many times, less the sizes of the later months.
 MAX_MULTIPLIER = 3
 # The paid period has at least this weight. A month has size 1 if it has both this weight and this fraction
 # of all samples that were applied until its end.
 MIN_PERIOD_WEIGHT = 100 * FULL_STEP_WEIGHT
 FULL_MONTH_FRACTION = Fraction(1, 10)
-# A member's samples count less if its relative norm is below this fraction of the lowest ordinary one.
-MIN_NORM_FRACTION = Fraction(1, 5)
-# Chance explains this many mean absolute errors of a rate. Scores have heavy tails, so 2 is too few.
-NOISE_ERROR_COUNT = 3
-# Honest data on a rare task differs from the median rate by up to 1 / this of it.
-MIN_TOLERANCE_DIVISOR = 3
-# The members of a task are compared with at least 1 / this of the overall median, so that a task's only
-# member earns little for clearly useless data. Honest kinds differed by up to a factor of 11.
-MIN_TASK_RATE_DIVISOR = 16
-# Rates and relative norms are floored to multiples of its inverse.
-PRECISION = 10**15
+# In steps that most members miss, a member is paid for at most this multiple of the others' attendance.
+MAX_ATTENDANCE_RATIO = Fraction(115, 100)
+
+# By month, the latest first, in multiples of 1 / PRECISION.
+Coefficients = list[int]
 
 
 def is_history_complete(months: Sequence[MonthTotals]) -> bool:
     """Return whether no earlier month counts. months have applied samples, and the latest is first."""
-    return sum(map(_compute_month_size, months)) >= MAX_MULTIPLIER
+    return sum(map(compute_month_size, months)) >= MAX_MULTIPLIER
 
 
-def value_months(
-    months: Sequence[MonthTotals], max_rate_percent: int | None, verified_data: Mapping[str, VerifiedData]
-) -> list[MonthValues]:
-    """A member receives its value per unit of enrollment in months, for its enrollment in the paid period.
-
-    So neither the months before its admission nor a change of the batch size dilute its pay.
-    """
-    latest = months[0].cooperative
-    multipliers, paid_fractions = [], []
-    multiplier, missing_weight = Fraction(MAX_MULTIPLIER), max(MIN_PERIOD_WEIGHT, latest.weight)
-    for totals in months:
-        paid_weight = min(missing_weight, totals.cooperative.weight)
-        multipliers.append(multiplier)
-        # An earlier month's part of the paid period counts at the latest month's average quota.
-        paid_enrollment = Fraction(paid_weight * latest.enrollment, latest.weight)
-        paid_fractions.append(paid_enrollment / totals.cooperative.enrollment)
-        multiplier -= _compute_month_size(totals)
-        missing_weight -= paid_weight
-
-    # Only the quotient of two sums is needed, so their coefficients can be scaled to integers.
-    scale = math.lcm(*(each.denominator for each in (*multipliers, *paid_fractions)))
-    paid_coefficients, counted_coefficients = (
-        [int(scale * each) for each in fractions] for fractions in (paid_fractions, multipliers)
-    )
-
-    def sum_enrollment(member_id: str, coefficients: Sequence[int]) -> int:
-        return sum(
-            coefficient * totals.members[member_id].enrollment
-            for coefficient, totals in zip(coefficients, months, strict=True)
-            if coefficient and member_id in totals.members
-        )
-
-    ratios = {
-        member_id: Fraction(sum_enrollment(member_id, paid_coefficients), enrollment)
-        for member_id in months[0].members
-        if (enrollment := sum_enrollment(member_id, counted_coefficients))
-    }
-    return [
-        _value_month(
-            totals,
-            max_rate_percent,
-            verified_data,
-            {key: each * ratio for key, ratio in ratios.items()},
-            fraction,
-        )
-        for totals, each, fraction in zip(months, multipliers, paid_fractions, strict=True)
-    ]
-
-
-def _compute_month_size(totals: MonthTotals) -> Fraction:
+def compute_month_size(totals: MonthTotals) -> Fraction:
     applied = Fraction(sum(member.applied for member in totals.members.values()), FULL_STEP_WEIGHT)
     return min(
         Fraction(1),
@@ -95,74 +42,111 @@ def _compute_month_size(totals: MonthTotals) -> Fraction:
     )
 
 
-def _value_month(
-    totals: MonthTotals,
+def value_months(
+    months: Sequence[MonthTotals],
     max_rate_percent: int | None,
     verified_data: Mapping[str, VerifiedData],
+    model_tasks: ModelTasks,
+    adjustment_factors: Mapping[str, Mapping[str, Fraction]],
+) -> list[MonthValues]:
+    """adjustment_factors are by month and member_id, and default to 1."""
+    multipliers, paid, retained = _compute_coefficients(months)
+    qualities = measure_qualities(months, multipliers, max_rate_percent, verified_data, model_tasks)
+    attendance_factors = _compute_attendance_factors(months, paid, retained)
+    lengths = {key: Fraction(each.relative_length, LENGTH_SCALE) for key, each in verified_data.items()}
+    # An earlier month's part of the paid period counts at the latest month's average quota.
+    quotas = [totals.average_quota for totals in months]
+    paid_fractions = [each * quotas[0] // quota for each, quota in zip(paid, quotas, strict=True)]
+    retained_count = _sum_products(retained, (each.average_quota * each.step_count for each in months))
+    factors: list[dict[str, Fraction]] = [{} for _ in months]
+    for key in months[0].members:
+        counts = [each.sample_counts[key].applied if key in each.members else 0 for each in months]
+        step_counts = (each.members[key].step_count if key in each.members else 0 for each in months)
+        paid_count = quotas[0] * _sum_products(paid, step_counts)
+        # Its samples of the retained period, scaled to its steps as a member in the paid period.
+        retained_fractions = [each * paid_count // retained_count for each in retained]
+        fractions = max(paid_fractions, retained_fractions, key=lambda each: _sum_products(each, counts))
+        for month_factors, fraction in zip(factors, fractions, strict=True):
+            month_factors[key] = Fraction(SCALE * fraction, PRECISION)
+    return [
+        _value_month(
+            totals, qualities, lengths, month_factors, fraction, attendance_factors, adjustment_factors
+        )
+        for totals, month_factors, fraction in zip(months, factors, paid_fractions, strict=True)
+    ]
+
+
+def _compute_coefficients(months: Sequence[MonthTotals]) -> tuple[list[int], Coefficients, Coefficients]:
+    """Return the months' multipliers in thousandths, and their parts in the paid and the retained period.
+
+    The paid period is the latest month, and at least 100 full steps. The retained period is the latest full
+    month's worth of training, so that a short resumption does not replace the month that trained the model.
+    """
+    multipliers, paid, retained = [], [], []
+    multiplier, missing_size = Fraction(MAX_MULTIPLIER), Fraction(1)
+    missing_weight = max(MIN_PERIOD_WEIGHT, months[0].cooperative.weight)
+    for totals in months:
+        paid_weight, size = min(missing_weight, totals.cooperative.weight), compute_month_size(totals)
+        multipliers.append(math.ceil(SCALE * multiplier / MAX_MULTIPLIER))
+        paid.append(PRECISION * paid_weight // totals.cooperative.weight)
+        retained.append(max(0, math.floor(PRECISION * min(multiplier, missing_size))))
+        multiplier, missing_weight = multiplier - size, missing_weight - paid_weight
+        # A month displaces earlier ones only as far as the median member attended.
+        attendances, due_counts = _measure_attendances([totals], [1])
+        missing_size -= size * compute_band_mean(attendances, due_counts) / PRECISION
+    return multipliers, paid, retained
+
+
+def _measure_attendances(
+    months: Sequence[MonthTotals], coefficients: Sequence[int]
+) -> tuple[dict[str, int], dict[str, int]]:
+    """Return each member's completed fraction of its due visits, times PRECISION, and its due visits."""
+    due_counts, visit_counts = dict.fromkeys(months[0].members, 0), dict.fromkeys(months[0].members, 0)
+    for coefficient, totals in zip(coefficients, months, strict=True):
+        for key, member in totals.members.items() if coefficient else ():
+            due_counts[key] += coefficient * member.due_count
+            visit_counts[key] += coefficient * member.visit_count
+    fractions = {key: PRECISION * visit_counts[key] // max(1, due) for key, due in due_counts.items()}
+    return {key: min(PRECISION, fraction) for key, fraction in fractions.items()}, due_counts
+
+
+def _compute_attendance_factors(
+    months: Sequence[MonthTotals], paid: Coefficients, retained: Coefficients
+) -> dict[str, Rational]:
+    """Return the factors below 1. They limit the gain from training while the others are absent."""
+    paid_attendances, votes = _measure_attendances(months, paid)
+    retained_attendances, _ = _measure_attendances(months, retained)
+    attendances = {key: max(each, retained_attendances[key]) for key, each in paid_attendances.items()}
+    factors: dict[str, Rational] = {}
+    for key, reference in compute_band_means_of_others(attendances, votes, first_tenth=6).items():
+        if (limit := MAX_ATTENDANCE_RATIO * reference) >= attendances[key]:
+            continue
+        own_months = [each for each in months if key in each.members]
+        coefficients = retained[: len(own_months)]
+        if count := _sum_products(coefficients, (each.sample_counts[key].applied for each in own_months)):
+            weighted_count = _sum_products(coefficients, (each.members[key].applied for each in own_months))
+            # A member that supplies most of its steps by itself, or shares them with many, is not alone.
+            mean_step_weight = Fraction(weighted_count, FULL_STEP_WEIGHT * count)
+            factors[key] = min(Fraction(1), max(limit / attendances[key], mean_step_weight**2))
+    return factors
+
+
+def _value_month(
+    totals: MonthTotals,
+    qualities: Mapping[str, Quality],
+    lengths: Mapping[str, Fraction],
     factors: Mapping[str, Fraction],
-    paid_fraction: Fraction,
+    paid_fraction: int,
+    attendance_factors: Mapping[str, Rational],
+    adjustment_factors: Mapping[str, Mapping[str, Fraction]],
 ) -> MonthValues:
-    members = {member_id: member for member_id, member in totals.members.items() if member.applied}
-    votes = {member_id: member.applied for member_id, member in members.items()}
-    mean_rate = PRECISION * totals.cooperative.score // sum(votes.values())
-    mean_magnitude = sum(each.magnitude for each in members.values()) * PRECISION // sum(votes.values())
-    # A member whose steps had larger scores than the month's has larger differences too, so these shrink.
-    effective_counts = {
-        key: PRECISION * each.magnitude // max(1, mean_magnitude) for key, each in members.items()
-    }
-    divisors = {key: max(each.applied, effective_counts[key]) for key, each in members.items()}
-    rates = {key: mean_rate + PRECISION * each.excess_score // divisors[key] for key, each in members.items()}
-    noises = {key: _estimate_noise(each, divisors[key]) for key, each in members.items()}
-    length_factors = {
-        key: Fraction(each.relative_length, LENGTH_SCALE) for key, each in verified_data.items()
-    }
-    # Rates are per token, so a length that the scores do not support earns little while the model learns.
-    for key in length_factors.keys() & members.keys():
-        rates[key] //= length_factors[key]
-        noises[key] //= length_factors[key]
-    overall_rate = _compute_band_mean(rates, votes)
-    min_rate, references = min(overall_rate, overall_rate // MIN_TASK_RATE_DIVISOR), {}
-    for task_votes in _group_by_task(votes, verified_data):
-        if verified_data:
-            # A member whose steps had small scores has nearly mean_rate, which is not typical of its task.
-            counts = {key: effective_counts[key] for key in task_votes}
-            full_rates = {
-                key: (mean_rate + PRECISION * members[key].excess_score // max(1, count))
-                // length_factors.get(key, 1)
-                for key, count in counts.items()
-            }
-            task_rate = max(min_rate, _compute_band_mean(full_rates, counts))
-            for key, vote in task_votes.items():
-                offset = task_rate - mean_rate // length_factors.get(key, 1)
-                rates[key] += offset * max(0, vote - counts[key]) // vote
-        task_rates, task_noises = ({key: each[key] for key in task_votes} for each in (rates, noises))
-        median_rate = _compute_band_mean(task_rates, task_votes)
-        deviation = max(
-            _compute_median_deviation(task_rates, median_rate, task_votes),
-            _compute_band_mean(task_noises, task_votes),
-        )
-        references.update(dict.fromkeys(task_votes, (max(median_rate, min_rate), deviation)))
-    novelty_factors = _compute_novelty_factors(members, votes)
-    values, limited_values = {}, {}
-    for member_id, member in members.items():
-        median_rate, deviation = references[member_id]
-        percent = limited_percent = (
-            100
-            * member.applied
-            * value_rate(
-                rates[member_id],
-                median_rate,
-                # The rate of a member with few applied steps is noisier than the others'.
-                max(deviation, noises[member_id]),
-                abs(median_rate) // MIN_TOLERANCE_DIVISOR,
-            )
-        )
-        if max_rate_percent:
-            # Vetoed samples count, because a rule that withholds a member's worst updates raises its rate.
-            limited_percent = min(percent, (member.applied + member.vetoed) * max_rate_percent)
-        factor = novelty_factors[member_id] * length_factors.get(member_id, 1)
-        values[member_id] = factor * percent // 100
-        limited_values[member_id] = factor * limited_percent // 100
+    values, limited_values, novelty_factors = {}, {}, {}
+    for key, counts in totals.sample_counts.items():
+        if quality := qualities.get(key):
+            novelty_factors[key] = quality.novelty_factors.get(totals.month, 1)
+            count = counts.applied * novelty_factors[key] * lengths.get(key, 1)
+            values[key] = math.floor(count * quality.value)
+            limited_values[key] = math.floor(count * quality.limited_value)
     return MonthValues(
         totals,
         Fraction(1),
@@ -170,55 +154,12 @@ def _value_month(
         limited_values,
         factors,
         novelty_factors,
-        paid_fraction,
-        is_weighted=True,
-        length_factors=length_factors,
+        Fraction(SCALE * paid_fraction, PRECISION),
+        length_factors=lengths,
+        attendance_factors=attendance_factors,
+        adjustment_factors=adjustment_factors.get(totals.month, {}),
     )
 
 
-def _group_by_task(
-    votes: Mapping[str, int], verified_data: Mapping[str, VerifiedData]
-) -> list[dict[str, int]]:
-    groups: defaultdict[str, dict[str, int]] = defaultdict(dict)
-    for member_id, vote in votes.items():
-        groups[verified_data[member_id].task if member_id in verified_data else ""][member_id] = vote
-    return list(groups.values())
-
-
-def _compute_median_deviation(rates: Mapping[str, int], median_rate: int, votes: Mapping[str, int]) -> int:
-    """A large member sets the median, so its votes are limited to a quarter of the others'."""
-    total = sum(votes.values())
-    limited_votes = {member_id: min(4 * vote, total - vote) for member_id, vote in votes.items()}
-    return _compute_band_mean({key: abs(rate - median_rate) for key, rate in rates.items()}, limited_votes)
-
-
-def _estimate_noise(member: MemberTotals, divisor: int) -> int:
-    """Return the difference of a rate that chance explains. A few members' rates alone can coincide."""
-    spread = PRECISION * (member.absolute_excess - abs(member.excess_score)) // divisor
-    root_of_weight = math.isqrt(FULL_STEP_WEIGHT * max(FULL_STEP_WEIGHT, member.applied_weight))
-    return NOISE_ERROR_COUNT * FULL_STEP_WEIGHT * spread // root_of_weight
-
-
-def _compute_novelty_factors(
-    members: Mapping[str, MemberTotals], votes: Mapping[str, int]
-) -> dict[str, Rational]:
-    """Rows that the model has memorized have almost no gradient, whether or not their node is protected."""
-    norms = {key: PRECISION * member.relative_norm // member.applied for key, member in members.items()}
-    # Newcomers have about five times the founders' norm, and can be the majority.
-    min_norm = MIN_NORM_FRACTION * _compute_band_mean(norms, votes, first_tenth=1)
-    min_ordinary_norm = math.ceil(min_norm)
-    return {
-        member_id: (norm / min_norm) ** 2 if norm < min_ordinary_norm else 1
-        for member_id, norm in norms.items()
-    }
-
-
-def _compute_band_mean(values: Mapping[str, int], votes: Mapping[str, int], first_tenth: int = 4) -> int:
-    """Return the mean value of two tenths of the ordered votes. One vote can make a plain median jump."""
-    total = sum(votes.values())
-    band_start, band_end = first_tenth * total, (first_tenth + 2) * total
-    value_sum = end = 0
-    for member_id in sorted(values, key=values.__getitem__):
-        start, end = end, end + 10 * votes[member_id]
-        value_sum += values[member_id] * max(0, min(end, band_end) - max(start, band_start))
-    return value_sum // (2 * total or 1)
+def _sum_products(coefficients: Sequence[int], terms: Iterable[int]) -> int:
+    return sum(coefficient * term for coefficient, term in zip(coefficients, terms, strict=True))

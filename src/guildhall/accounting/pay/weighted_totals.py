@@ -1,6 +1,6 @@
-"""The sums over steps from which the smoothed rule settles a month. Each step counts with its weight.
+"""The sums over steps from which the smoothed rule settles a month. A step's scores count with its weight.
 
-journal/continuous-settlement.md defines them, and has the measurements.
+journal/continuous-settlement.md and journal/settlement-rule-4.md define them.
 """
 
 from dataclasses import dataclass
@@ -11,12 +11,19 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.errors import IntegrityError
-from guildhall.formats.entries import DISCOUNT_SCALE, compute_sample_discounts, count_used_samples
+from guildhall.formats.entries import (
+    DISCOUNT_SCALE,
+    compute_sample_discounts,
+    count_used_samples,
+    get_periods,
+)
 
 FULL_STEP_WEIGHT = 1000
 MEDIAN_NORM_RATIO = 1000
 # This bounds the effect of one step on a member's mean.
 MAX_NORM_RATIO = 5 * MEDIAN_NORM_RATIO
+# An entry with one of these stands for no visit that its member could have made.
+UNSCHEDULED_REASONS = (Reason.NOT_DUE, Reason.PROFILE_COST, Reason.NO_DATA)
 
 
 class StepScale(NamedTuple):
@@ -27,7 +34,7 @@ class StepScale(NamedTuple):
 
 
 class MemberTotals(NamedTuple):
-    """Every term but those of step_count is multiplied by its step's weight."""
+    """Every term but those of the three counts is multiplied by its step's weight."""
 
     # The steps with a positive weight in which the member was enrolled.
     step_count: int = 0
@@ -44,6 +51,12 @@ class MemberTotals(NamedTuple):
     absolute_excess: int = 0
     # The absolute score of as many applied samples at the step's mean absolute rate.
     magnitude: int = 0
+    # applied without the discounts.
+    undiscounted: int = 0
+    # In quarters of a step of its period: the visits that were due, and those that completed. A visit
+    # that leaves a backlog is a quarter larger, and counts for that much more.
+    due_count: int = 0
+    visit_count: int = 0
     # applied, times the update's squared norm per sample relative to the step's median.
     relative_norm: int = 0
 
@@ -89,6 +102,7 @@ class WeightedTotals:
         applied, scores = counts * is_applied, weight * entries["score"]
         total_score = int(scores.sum())
         expected_scores = _divide_by_samples(total_score, applied)
+        due_periods = get_periods(entries) * ~np.isin(entries["reason"], UNSCHEDULED_REASONS)
         step = WeightedTotals.create_empty(int(entries["member_index"].max()) + 1)
         step.cooperative[:] = weight, weight * average_quota, total_score
         step.members[:, entries["member_index"]] = (
@@ -100,6 +114,9 @@ class WeightedTotals:
             scores - expected_scores,
             np.abs(scores - expected_scores),
             _divide_by_samples(int(np.abs(scores).sum()), applied),
+            weight * DISCOUNT_SCALE * is_applied * count_used_samples(entries),
+            4 * due_periods,
+            (4 + (entries["backlog"] > 0)) * due_periods * (entries["sample_count"] > 0),
             weight * applied * _compute_norm_ratios(entries, is_applied) // MEDIAN_NORM_RATIO,
         )
         return self + step
@@ -126,7 +143,7 @@ class WeightedTotals:
 def measure_step(entries: Entries, batch_size: int) -> StepScale:
     """A step has the full weight if it applied two thirds of batch_size. Below that, the weight is quadratic.
 
-    So ordinary vetoes and absences change nobody's pay per sample, and a few members cannot earn much alone.
+    So the scores of a step that few members shared are weak evidence.
     """
     member_count = int(np.count_nonzero(entries["reason"] != Reason.NO_DATA))
     average_quota = DISCOUNT_SCALE * batch_size // max(1, member_count)

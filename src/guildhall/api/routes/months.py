@@ -180,8 +180,14 @@ def _select_visible_amounts(context: RequestContext, settlement: Settlement) -> 
     def select_rows(table: dict[str, Row]) -> dict[str, Row]:
         return {member_id: table[member_id]} if member_id in table else {}
 
+    earlier_adjustments = {
+        month: visible
+        for month, log in (settlement.earlier_adjustments or {}).items()
+        if (visible := tuple(_select_visible_adjustments(context, log)))
+    }
     return replace(
         settlement,
+        earlier_adjustments=earlier_adjustments or UNSET,
         amounts=select_rows(settlement.amounts),
         weights=select_rows(settlement.weights),
         excess_scores=select_rows(settlement.excess_scores),

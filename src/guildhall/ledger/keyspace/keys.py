@@ -61,6 +61,8 @@ class SettlementDigest(msgspec.Struct, frozen=True):
     # With the month's steps and adjustments, these determine the settlement.
     revenue_cents: int
     rule_version: int
+    # For each earlier month with adjustments, how many it had then. An unsettled one can get more.
+    earlier_adjustment_counts: tuple[tuple[str, int], ...] = ()
 
 
 def encode_number(number: int) -> bytes:

@@ -1,4 +1,4 @@
-"""Sums the weighted totals of records before format version 5, whose snapshots lack them."""
+"""Sums the weighted totals of records before format version 6, whose snapshots lack some or all."""
 
 import asyncio
 import functools
@@ -42,7 +42,8 @@ async def load_earlier_totals(
     The process keeps its progress, so a request that repeats a cancelled one continues the scan.
     """
     (last_record,) = await replicas.get_records(head, steps[-1], steps.stop)
-    key, last_hash = f"{keys.EARLIER_TOTALS}{steps.start}", compute_sha256(last_record)
+    # Release 0.5.0 stored fewer rows, under the key without the suffix.
+    key, last_hash = f"{keys.EARLIER_TOTALS}{steps.start}-v6", compute_sha256(last_record)
     if value := (await store.run_transaction([], [Get(key)])).values.get(key):
         stored = msgspec.json.decode(value.value, type=_StoredTotals)
         if stored.last_hash == last_hash:

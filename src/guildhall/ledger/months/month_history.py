@@ -5,13 +5,29 @@ import logging
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
+from guildhall.accounting.control.adjustments import Adjustment
 from guildhall.accounting.control.months import Month
 from guildhall.accounting.control.pay_rules import SettlementRule, VerifiedData, get_verified_data
+from guildhall.accounting.pay.model_tasks import list_window_steps, measure_model_tasks
 from guildhall.accounting.pay.month_totals import Boundary, MonthTotals, compute_month_totals
-from guildhall.accounting.pay.valuation import RULE_VERSION, is_history_complete
+from guildhall.accounting.pay.month_values import SINGLE_TASK, ModelTasks, MonthValues
+from guildhall.accounting.pay.settlement import (
+    AdjustmentLogs,
+    Settlement,
+    compute_adjustment_factors,
+    settle_totals,
+)
+from guildhall.accounting.pay.valuation import (
+    FIRST_CALENDAR_RULE_VERSION,
+    RULE_VERSION,
+    is_history_complete,
+    value_months,
+)
+from guildhall.accounting.records import decode_record
 from guildhall.errors import GuildhallError
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace.transactions import TransactionStore
+from guildhall.ledger.months.adjustment_log import read_adjustments
 from guildhall.ledger.months.earlier_totals import load_earlier_totals
 from guildhall.ledger.replication.replica_client import ReplicaClient
 
@@ -23,25 +39,90 @@ logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
+class SettlementTerms:
+    """The arguments of value_months that do not depend on the members' totals or adjustments."""
+
+    rule: SettlementRule
+    rule_version: int
+    max_rate_percent: int | None
+    verified_data: dict[str, VerifiedData]
+    model_tasks: ModelTasks
+
+
+@dataclass(frozen=True)
 class MonthHistory:
     # The argument history of value_months.
     totals: list[MonthTotals]
-    # Those of the pay rules which the last step of the first of these months pinned.
-    max_rate_percent: int | None
-    verified_data: dict[str, VerifiedData]
+    terms: SettlementTerms
+
+    def settle_month(
+        self, revenue_cents: int, adjustments: tuple[Adjustment, ...], earlier_adjustments: AdjustmentLogs
+    ) -> Settlement:
+        terms = self.terms
+        return settle_totals(
+            self.totals,
+            revenue_cents,
+            terms.rule,
+            terms.max_rate_percent,
+            adjustments,
+            terms.rule_version,
+            terms.verified_data,
+            terms.model_tasks,
+            earlier_adjustments,
+        )
+
+    def value_months(
+        self, adjustments: tuple[Adjustment, ...], earlier_adjustments: AdjustmentLogs
+    ) -> list[MonthValues]:
+        terms = self.terms
+        return value_months(
+            self.totals,
+            terms.rule,
+            terms.max_rate_percent,
+            terms.rule_version,
+            terms.verified_data,
+            terms.model_tasks,
+            compute_adjustment_factors(adjustments, earlier_adjustments),
+        )
+
+    async def read_earlier_adjustments(self, store: TransactionStore) -> AdjustmentLogs:
+        """Return the current ones of the earlier months, except for those that have none."""
+        months = [totals.month for totals in self.totals[1:]]
+        logs = await asyncio.gather(*(read_adjustments(store, month) for month in months))
+        return {month: log.adjustments for month, log in zip(months, logs, strict=True) if log.adjustments}
+
+
+async def select_terms(
+    replicas: ReplicaClient, view: LedgerView, month: Month, rule_version: int | None = None
+) -> SettlementTerms:
+    """Decide which rule version settles month, and with which pay rules.
+
+    rule_version is that of a settlement to reproduce, or None for a new one. For one generation of the
+    ledger, the result depends only on the month's name, its last step and rule_version.
+    """
+    rule_version = rule_version or RULE_VERSION
+    rule, end_step = view.control.get_settlement_rule(month.month), _get_end_step(view, month)
+    model_tasks = SINGLE_TASK
+    if rule_version < FIRST_CALENDAR_RULE_VERSION:
+        rules = await replicas.get_pay_rules(view.head, end_step)
+    else:
+        rules = view.control.get_pay_rules(month.month)
+        if rule == "smoothed":
+            model_tasks = await _load_model_tasks(replicas, view, end_step)
+    max_rate_percent = rules.max_rate_percent if rules else None
+    return SettlementTerms(rule, rule_version, max_rate_percent, get_verified_data(rules), model_tasks)
 
 
 async def prepare_month_histories(
     store: TransactionStore, replicas: ReplicaClient, read_view: Callable[[], Awaitable[LedgerView]]
 ) -> None:
-    """Scan the records from before format version 5 that a settlement will need. That can take minutes."""
+    """Scan the records from before format version 6 that a settlement will need. That can take minutes."""
     while True:
         try:
             view = await read_view()
             if (await replicas.get_totals(view.head, view.head.model_version)).first_weighted_step:
                 for month in (each for each in view.months if not each.is_settled):
-                    rule = view.control.get_settlement_rule(month.month)
-                    await load_month_history(store, replicas, view, month, rule)
+                    await load_month_history(store, replicas, view, month)
             return
         except GuildhallError as error:
             logger.debug("the scan of earlier records is postponed: %s", error)
@@ -53,20 +134,16 @@ async def load_month_history(
     replicas: ReplicaClient,
     view: LedgerView,
     month: Month,
-    rule: SettlementRule,
-    rule_version: int = RULE_VERSION,
+    rule_version: int | None = None,
 ) -> MonthHistory:
-    """An open month covers the steps up to the head of view."""
+    """An open month covers the steps up to the head of view. See select_terms for rule_version."""
+    history = MonthHistory([], await select_terms(replicas, view, month, rule_version))
+    rule, rule_version = history.terms.rule, history.terms.rule_version
     months = [month]
     if rule == "smoothed":
         earlier = (each for each in reversed(view.months) if each.month < month.month)
         months += (each for each in earlier if each.start_step != each.end_step)
-    ranges = [
-        (each.start_step, view.head.model_version if each.end_step is None else each.end_step)
-        for each in months
-    ]
-    rules = await replicas.get_pay_rules(view.head, ranges[0][1])
-    history = MonthHistory([], rules.max_rate_percent if rules else None, get_verified_data(rules))
+    ranges = [(each.start_step, _get_end_step(view, each)) for each in months]
     boundaries: dict[int, Boundary] = {}
     for index, (start_step, end_step) in enumerate(ranges):
         if start_step not in boundaries:
@@ -87,3 +164,14 @@ async def load_month_history(
         if is_history_complete(history.totals, rule_version):
             break
     return history
+
+
+def _get_end_step(view: LedgerView, month: Month) -> int:
+    return view.head.model_version if month.end_step is None else month.end_step
+
+
+async def _load_model_tasks(replicas: ReplicaClient, view: LedgerView, end_step: int) -> ModelTasks:
+    steps, records = list_window_steps(end_step), list[bytes]()
+    while len(records) < len(steps):
+        records += await replicas.get_records(view.head, steps[len(records)], steps.stop)
+    return await asyncio.to_thread(measure_model_tasks, view.control, end_step, map(decode_record, records))

@@ -58,7 +58,10 @@ class SettlementStore:
             for month in view.months
         )
         digest = keys.SettlementDigest(
-            compute_sha256(data), settlement.revenue_cents, settlement.rule_version
+            compute_sha256(data),
+            settlement.revenue_cents,
+            settlement.rule_version,
+            tuple((month, len(log)) for month, log in (settlement.earlier_adjustments or {}).items()),
         )
         await replace_calendar(
             store,

@@ -29,7 +29,6 @@ from guildhall.accounting.pay.settlement import (
     Payout,
     Settlement,
     create_payout,
-    settle_totals,
     validate_revenue,
 )
 from guildhall.accounting.pay.valuation import RULE_VERSION, list_rule_versions
@@ -378,22 +377,15 @@ class Treasury:
         month: Month,
         revenue_cents: int,
         adjustments: tuple[Adjustment, ...],
-        rule_version: int = RULE_VERSION,
+        rule_version: int | None = None,
+        earlier_counts: Sequence[tuple[str, int]] | None = None,
     ) -> Settlement:
-        rule = view.control.get_settlement_rule(month.month)
-        history = await load_month_history(
-            self._unguarded_store, self._replicas, view, month, rule, rule_version
-        )
-        return await asyncio.to_thread(
-            settle_totals,
-            history.totals,
-            revenue_cents,
-            rule,
-            history.max_rate_percent,
-            adjustments,
-            rule_version,
-            history.verified_data,
-        )
+        """earlier_counts limits the earlier months' adjustments; see SettlementDigest."""
+        history = await load_month_history(self._unguarded_store, self._replicas, view, month, rule_version)
+        earlier = await history.read_earlier_adjustments(self._unguarded_store)
+        if earlier_counts is not None:
+            earlier = {name: earlier.get(name, ())[:count] for name, count in earlier_counts}
+        return await asyncio.to_thread(history.settle_month, revenue_cents, adjustments, earlier)
 
     async def _store_settlement(
         self, view: LedgerView, log: AdjustmentLog, settlement: Settlement, *writes: Put
@@ -405,7 +397,12 @@ class Treasury:
         async def recompute(digest: keys.SettlementDigest) -> Settlement:
             settled, adjustments = get_started_month(view.months, month), await self.list_adjustments(month)
             return await self._compute_settlement(
-                view, settled, digest.revenue_cents, adjustments, digest.rule_version
+                view,
+                settled,
+                digest.revenue_cents,
+                adjustments,
+                digest.rule_version,
+                digest.earlier_adjustment_counts,
             )
 
         return await self._settlements.read_settlement(self._store, view, month, recompute)

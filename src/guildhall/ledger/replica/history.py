@@ -44,7 +44,8 @@ CACHED_MONTH_END_COUNT = 36
 MAX_LINKED_SEGMENTS_PER_READ = 64
 # The last hashes of the segments from 0 on, which an earlier process verified to be on one chain.
 SEGMENT_HASHES_FILE = "segment-hashes"
-MONTH_END_FILE = "month-end-{}"
+# The files of release 0.5.0, which lack the suffix, have fewer totals.
+MONTH_END_FILE = "month-end-{}-v6"
 
 
 class _MonthEnd(NamedTuple):

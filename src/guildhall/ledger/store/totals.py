@@ -9,8 +9,8 @@ from guildhall.accounting.pay.weighted_totals import WeightedTotals
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
 from guildhall.accounting.steps.balances import decode_balances, encode_balances
 
-# Snapshots of earlier releases lack the weighted totals, so their records must add none.
-FIRST_FORMAT_WITH_WEIGHTED_TOTALS = 5
+# Snapshots of earlier releases lack some or all of the weighted totals, so their records must add none.
+FIRST_FORMAT_WITH_WEIGHTED_TOTALS = 6
 
 
 class StoredTotals(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,4 +1,7 @@
-"""The weights of journal/continuous-settlement.md, from entries and without the product's accounting code."""
+"""A settlement's weights, from entries and without the product's accounting code.
+
+journal/settlement-rule-4.md has the formulas, and journal/continuous-settlement.md those of version 3.
+"""
 
 import functools
 import math
@@ -11,25 +14,12 @@ from typing import NamedTuple
 from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.pay.settlement import Settlement
+from guildhall.testing.checks.reference_smoothed_rule import MonthSums, average_band, weigh_samples
 
 
 class ReferenceStep(NamedTuple):
     entries: Entries
     batch_size: int
-
-
-class _Sums(NamedTuple):
-    """The counters are by member_id."""
-
-    total: Counter[str]
-    enrollment: Counter[str]
-    applied_weight: Counter[str]
-    applied: Counter[str]
-    vetoed: Counter[str]
-    score: Counter[str]
-    spread: Counter[str]
-    magnitude: Counter[str]
-    norm: Counter[str]
 
 
 def compute_reference_weights(
@@ -42,7 +32,8 @@ def compute_reference_weights(
 ) -> dict[str, int]:
     """months are all months up to that of settlement, in order.
 
-    Only the adjustments of settlement are read, and only the token counts and tasks of pay_rules.
+    Only the rule version, the adjustments and the model's tasks of settlement are read, and only the token
+    counts and tasks of pay_rules.
     """
     # It is empty only if pay_rules name no member.
     tasks: dict[str, str | None] = {}
@@ -52,14 +43,15 @@ def compute_reference_weights(
     if pay_rules and pay_rules.default_token_count:
         for key, count in (pay_rules.mean_token_counts or {}).items():
             lengths[key] = Fraction(math.ceil(Fraction(1000 * count, pay_rules.default_token_count)), 1000)
-    weights = (
-        _weigh_by_month(member_ids, months[-1], max_rate_percent)
-        if rule == "monthly"
-        else _weigh_smoothly(
-            [_sum_steps(member_ids, steps) for steps in months], max_rate_percent, lengths, tasks
-        )
-    )
     percentages = {each.member_id: 100 - each.discount_percent for each in settlement.adjustments}
+    if rule == "monthly":
+        weights = _weigh_by_month(member_ids, months[-1], max_rate_percent)
+    else:
+        sums = [_sum_steps(member_ids, steps) for steps in months]
+        if settlement.rule_version == 3:
+            weights = _weigh_smoothly(sums, max_rate_percent, lengths, tasks)
+        else:
+            weights = weigh_samples(settlement, sums, max_rate_percent, lengths, tasks)
     return {key: weight * percentages.get(key, 100) // 100 for key, weight in weights.items()}
 
 
@@ -92,8 +84,8 @@ def _weigh_by_month(
     return weights
 
 
-def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Sums:
-    sums = _Sums(*(Counter[str]() for _ in _Sums._fields))
+def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> MonthSums:
+    sums = MonthSums(*(Counter[str]() for _ in MonthSums._fields))
     for entries, batch_size in steps:
         rows = _read_rows(member_ids, entries)
         if not (applied_rows := [row for row in rows if row[1] == Status.APPLIED]):
@@ -108,6 +100,12 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Su
         )
         sums.total.update(weight=weight, score=weight * total_score, unweighted=total_count)
         sums.total["quota"] += weight * average_quota
+        schedule = entries[["reason", "period_exponent", "sample_count", "backlog"]].tolist()
+        for (key, *_), (reason, exponent, sample_count, backlog) in zip(rows, schedule, strict=True):
+            sums.steps[key] += 1
+            if reason not in (Reason.NOT_DUE, Reason.PROFILE_COST, Reason.NO_DATA):
+                sums.due[key] += 4 * 2**exponent
+                sums.visits[key] += (5 if backlog else 4) * 2**exponent if sample_count else 0
         for key, status, count, paid_count, score, norm in rows:
             sums.enrollment[key] += weight * average_quota
             if status == Status.VETOED:
@@ -116,6 +114,10 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Su
                 ratio = min(5000, int(1000 * (norm**2 / count) / median_square)) if median_square else 1000
                 sums.applied_weight[key] += weight
                 sums.applied[key] += weight * paid_count
+                sums.undiscounted[key] += weight * 1000 * count
+                sums.samples[key] += paid_count
+                sums.net_score[key] += score
+                sums.absolute_score[key] += abs(score)
                 excess = weight * score - weight * paid_count * total_score // total_count
                 sums.score[key] += excess
                 sums.spread[key] += abs(excess)
@@ -125,7 +127,7 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Su
 
 
 def _weigh_smoothly(
-    months: Sequence[_Sums],
+    months: Sequence[MonthSums],
     max_rate_percent: int | None,
     lengths: Mapping[str, Fraction],
     tasks: Mapping[str, str | None],
@@ -154,7 +156,7 @@ def _weigh_smoothly(
 
 
 def _value_month(
-    month: _Sums,
+    month: MonthSums,
     max_rate_percent: int | None,
     lengths: Mapping[str, Fraction],
     tasks: Mapping[str, str | None],
@@ -168,9 +170,9 @@ def _value_month(
     roots = {key: math.isqrt(1000 * max(1000, month.applied_weight[key])) for key in applied}
     noises = {key: 3000 * spread // roots[key] // lengths[key] for key, spread in spreads.items()}
     norms = {key: 10**15 * month.norm[key] // applied[key] for key in applied}
-    low_norm = _average_band(norms, applied, 10)
+    low_norm = average_band(norms, applied, 10)
     values = {}
-    overall_median = _average_band(rates, applied, 40)
+    overall_median = average_band(rates, applied, 40)
     min_rate = min(overall_median, overall_median // 16)
     effective = {key: 10**15 * month.magnitude[key] // magnitude_rate for key in applied}
     full_rates = {
@@ -179,17 +181,17 @@ def _value_month(
     }
     for task in {tasks.get(key) for key in applied} if tasks else ():
         counts = {key: count for key, count in effective.items() if tasks.get(key) == task}
-        typical = max(min_rate, _average_band({key: full_rates[key] for key in counts}, counts, 40))
+        typical = max(min_rate, average_band({key: full_rates[key] for key in counts}, counts, 40))
         for key, count in counts.items():
             rates[key] += (typical - mean_rate // lengths[key]) * max(0, applied[key] - count) // applied[key]
 
     @functools.cache
     def measure_task(task: str | None) -> tuple[int, int]:
         peers = Counter({key: count for key, count in applied.items() if tasks.get(key) == task})
-        median = _average_band({key: rates[key] for key in peers}, peers, 40)
+        median = average_band({key: rates[key] for key in peers}, peers, 40)
         votes = {key: min(Fraction(peers[key]), Fraction(peers.total() - peers[key], 4)) for key in peers}
-        spread = _average_band({key: abs(rates[key] - median) for key in peers}, votes, 40)
-        noise = _average_band({key: noises[key] for key in peers}, peers, 40)
+        spread = average_band({key: abs(rates[key] - median) for key in peers}, votes, 40)
+        noise = average_band({key: noises[key] for key in peers}, peers, 40)
         return max(median, min_rate), max(spread, noise)
 
     for key in rates:
@@ -204,13 +206,3 @@ def _value_month(
         value *= lengths[key]
         values[key] = math.floor(value * min(1, Fraction(5 * norms[key], low_norm) ** 2 if low_norm else 1))
     return values
-
-
-def _average_band(values: Mapping[str, int], votes: Mapping[str, Fraction | int], percent: int) -> int:
-    """Return the mean value of the fifth of the ordered votes that begins at percent."""
-    mean, position, total = Fraction(0), Fraction(-percent, 20), sum(votes.values()) or 1
-    for value, key in sorted((value, key) for key, value in values.items()):
-        next_position = position + Fraction(5 * votes[key], total)
-        mean += value * max(Fraction(0), min(Fraction(1), next_position) - max(Fraction(0), position))
-        position = next_position
-    return math.floor(mean)

@@ -6,9 +6,14 @@ from collections.abc import Iterator
 from datetime import UTC, datetime
 from fractions import Fraction
 from itertools import pairwise
+from typing import Any
+
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from guildhall.accounting.control.events import PayRulesScheduled
 from guildhall.accounting.control.months import Month
+from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.pay.settlement import Settlement
 from guildhall.schemas import PayoutReceipt, SettlementRequest
@@ -134,6 +139,8 @@ def _allocate_revenue(ledger: ExportedLedger, settlement: Settlement) -> Counter
     """Apply the largest remainder method to the month's weights. Ties favor the lower member_id."""
     months = [_list_steps(ledger, month) for month in ledger.months if month.month <= settlement.month]
     rules = ledger.pay_rules[settlement.end_step - 1] if settlement.end_step else None
+    if settlement.rule_version >= 4:
+        rules = _find_pay_rules(ledger, settlement.month)
     weights = compute_reference_weights(
         settlement,
         ledger.member_ids,
@@ -157,6 +164,22 @@ def _allocate_revenue(ledger: ExportedLedger, settlement: Settlement) -> Counter
 def _list_steps(ledger: ExportedLedger, month: Month) -> list[ReferenceStep]:
     records = ledger.steps[month.start_step : month.end_step]
     return [ReferenceStep(decode_entries(record.entries), record.batch_size) for record in records]
+
+
+def _find_pay_rules(ledger: ExportedLedger, month: str) -> PayRules | None:
+    """Return those in force by the calendar. A schedule that has cleared_member_ids extends the last one."""
+    rules = None
+    for _, change in ledger.select_changes(PayRulesScheduled):
+        if change.first_month > month:
+            break
+        tables: dict[str, Any] = {}
+        if rules and change.cleared_member_ids is not UNSET:
+            for name in "mean_token_counts", "member_tasks":
+                earlier = (getattr(rules, name) or {}).items()
+                kept = {key: value for key, value in earlier if key not in change.cleared_member_ids}
+                tables[name] = kept | (getattr(change.rules, name) or {})
+        rules = replace(change.rules, **tables)
+    return rules
 
 
 def _find_rule(ledger: ExportedLedger, settlement: Settlement) -> str:

@@ -1,0 +1,156 @@
+"""Without evidence against its labels, a member's task, quota and length do not change its pay per sample."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.control.pay_rules import PayRules
+from guildhall.accounting.entries import Reason
+from guildhall.accounting.pay.model_tasks import list_window_steps, measure_model_tasks
+from guildhall.accounting.pay.month_values import SINGLE_TASK, ModelTasks
+from tests.accounting.test_smoothed_rule import THREE_TASKS, compute_relative_pay
+from tests.support.memory_ledger import MemoryLedger
+from tests.support.random_steps import MEMBER_IDS, create_step
+from tests.support.task_kinds import MIXED_SPEC
+
+SHARED_HEAD = replace(THREE_TASKS, has_heads=False)
+UNLEARNED_TAGS = replace(THREE_TASKS, suspicions=THREE_TASKS.suspicions | {"tags": 1000})
+
+
+def create_noisy_steps(rates, deviations, step_count=300, seed=0, **options):
+    generator = np.random.default_rng(seed)
+    return [create_step(generator.normal(rates, deviations), **options) for _ in range(step_count)]
+
+
+def record_task(indexes, task="tags"):
+    return PayRules(member_tasks={MEMBER_IDS[index]: task for index in indexes})
+
+
+def test_kinds_earn_alike_without_member_tasks():
+    """These are the scores per sample of three archives, a clinic and a translator in the example."""
+    month = [create_step([127, 127, 128, 14, 12])] * 100
+    assert compute_relative_pay(month, model_tasks=THREE_TASKS) == [100] * 5
+
+
+@pytest.mark.parametrize("model_tasks", [THREE_TASKS, SHARED_HEAD], ids=["heads", "shared_head"])
+@pytest.mark.parametrize("is_recorded", [False, True])
+@pytest.mark.parametrize("seed", range(8))
+def test_honest_minority_is_paid_in_full_whatever_the_rate_of_its_task(seed, is_recorded, model_tasks):
+    generator = np.random.default_rng(seed)
+    rate, count = generator.choice([-43_000, 0, 450, 4500, 4_500_000]), generator.integers(1, 4)
+    rates = np.array([45_000] * 6 + [rate] * count)
+    month = create_noisy_steps(rates, np.abs(rates) / 2 + 100, 100, seed)
+    rules = record_task(range(6, 6 + count)) if is_recorded else None
+    assert compute_relative_pay(month, pay_rules=rules, model_tasks=model_tasks) == [100] * len(rates)
+
+
+def test_kind_with_small_norms_does_not_count_as_memorized():
+    month = [create_step([1000] * 12, update_norm=np.sqrt([1] * 11 + [0.01]))]
+    assert compute_relative_pay(month, model_tasks=THREE_TASKS) == [100] * 12
+    assert compute_relative_pay(month, model_tasks=SHARED_HEAD, pay_rules=record_task([11])) == [100] * 12
+
+
+@pytest.mark.parametrize("model_tasks", [SINGLE_TASK, THREE_TASKS], ids=["one_task", "three_tasks"])
+@pytest.mark.parametrize("exponent", [0.35, 0.5, 1])
+@pytest.mark.parametrize("quotas", [[390] * 5 + [98], [140] * 11 + [512], [121, 63], [512] * 5 + [8]])
+def test_quota_changes_no_pay_per_sample(quotas, exponent, model_tasks):
+    """The measured scores per sample fall with the quota to the power of 0.35 to 0.5."""
+    month = [create_step(10**6 / np.power(quotas, exponent), quotas)] * 100
+    expected = np.rint(100 * np.array(quotas) / quotas[0]).tolist()
+    assert compute_relative_pay(month, model_tasks=model_tasks) == expected
+
+
+@pytest.mark.parametrize("period", [4, 16, 32])
+def test_long_period_costs_nothing_although_a_dominant_step_clips_its_visit(period):
+    """The first step has nearly all credit. The norm limit grows only with the root of a visit's size."""
+    due_step = create_step([10**6] * 99 + [10**6 / np.sqrt(period)], [10] * 99 + [10 * period])
+    other_step = create_step([1000] * 100, absent=[99])
+    other_step.entries["reason"][99] = Reason.NOT_DUE
+    assert compute_relative_pay([due_step] + [other_step] * (period - 1)) == [100] * 100
+
+
+@pytest.mark.parametrize("model_tasks", [THREE_TASKS, SHARED_HEAD], ids=["heads", "shared_head"])
+@pytest.mark.parametrize("is_recorded", [False, True])
+def test_random_labels_earn_little_for_the_steps_before_their_discount(is_recorded, model_tasks):
+    """The member is the only one of its task. Its scores are pure noise, which is as large as the signal."""
+    rates, discounts = [1000] * 9 + [0], [0] * 9 + [990]
+    learning = create_noisy_steps(rates, 1000, 100) + create_noisy_steps(rates, 1000, 100, discount=discounts)
+    converged = create_noisy_steps([0] * 10, 1000, 100, discount=discounts)
+    options = {"model_tasks": model_tasks, "pay_rules": record_task([9]) if is_recorded else None}
+    assert compute_relative_pay(learning, **options)[9] <= 20
+    assert compute_relative_pay(learning, converged, **options)[9] <= 5
+
+
+def test_joiner_with_random_labels_earns_little_in_a_converged_month():
+    month = create_noisy_steps([0] * 6, 1000, 40) + create_noisy_steps(
+        [0] * 6, 1000, 160, discount=[0] * 5 + [990]
+    )
+    earlier = create_noisy_steps([1000] * 6, 1000, departed=[5])
+    assert compute_relative_pay(earlier, month, model_tasks=THREE_TASKS)[5] <= 5
+
+
+def test_discounted_member_with_helpful_updates_loses_only_its_discount():
+    month = create_noisy_steps([1000] * 5 + [50], [500] * 5 + [25], discount=[0] * 5 + [500])
+    assert compute_relative_pay(month, model_tasks=THREE_TASKS) == [100] * 5 + [50]
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+@pytest.mark.parametrize("count", [1, 2])
+def test_whole_task_of_random_labels_earns_little_because_it_stays_unlearned(count, is_recorded):
+    """No discount finds them. Two honest members have a hundredth of the usual rate, and a negative one."""
+    rates, deviations = [1000] * 7 + [10, -900] + [0] * count, [1000] * 7 + [5, 500] + [1000] * count
+    learning, converged = create_noisy_steps(rates, deviations), create_noisy_steps([0] * len(rates), 100)
+    options = {"model_tasks": UNLEARNED_TAGS, "pay_rules": record_task(range(9, 11)) if is_recorded else None}
+    percentages = compute_relative_pay(learning, **options)
+    assert percentages[:9] == [100] * 9 and max(percentages[9:]) <= 20
+    assert max(compute_relative_pay(learning, converged, **options)[9:]) <= 5
+
+
+def test_negative_scores_do_not_clear_a_member_while_a_task_is_worse_than_untrained():
+    month = create_noisy_steps([1000] * 5 + [-900], 500)
+    assert compute_relative_pay(month, model_tasks=replace(UNLEARNED_TAGS, harm=1000)) == [100] * 5 + [0]
+
+
+def measure_constant_losses(end_step, ratio, model=None, unsupplied_tasks=()):
+    """The first task has ratio times its untrained loss, and the others have half of theirs."""
+    control = MemoryLedger().control
+    control = replace(control, manifest=replace(control.manifest, model=model or MIXED_SPEC))
+    count = len(control.manifest.model.tasks)
+    fields = {"task_losses": (ratio, *[0.5] * (count - 1)), "untrained_losses": (1.0,) * count}
+    records = (
+        SimpleNamespace(step=step, unsupplied_tasks=unsupplied_tasks, **fields)
+        for step in list_window_steps(end_step)
+    )
+    return measure_model_tasks(control, end_step, records)
+
+
+@pytest.mark.parametrize(
+    ("end_step", "ratio", "expected_suspicion", "expected_harm"),
+    [
+        (0, 1, 0, 0),
+        (63, 1, 0, 0),
+        (80, 1, 500, 0),
+        (200, 0.9, 0, 0),
+        (200, 0.9375, 528, 0),
+        (200, 1.05, 1000, 1000),
+    ],
+)
+def test_task_is_suspected_once_it_has_had_time_and_is_still_unlearned(
+    end_step, ratio, expected_suspicion, expected_harm
+):
+    first, *others = (task.name for task in MIXED_SPEC.tasks)
+    expected = ModelTasks(True, {first: expected_suspicion} | dict.fromkeys(others, 0), expected_harm)
+    assert measure_constant_losses(end_step, ratio) == expected
+
+
+def test_task_that_nobody_supplies_raises_no_suspicion():
+    model_tasks = measure_constant_losses(200, 1.05, unsupplied_tasks=(0,))
+    assert not any([*model_tasks.suspicions.values(), model_tasks.harm])
+
+
+@pytest.mark.parametrize(("end_step", "expected_suspicion"), [(0, 1000), (96, 1000), (160, 400), (208, 0)])
+def test_scores_judge_classification_until_the_label_test_has_started(end_step, expected_suspicion):
+    model_tasks = measure_constant_losses(end_step, 0.5, MemoryLedger().control.manifest.model)
+    assert set(model_tasks.suspicions.values()) == {expected_suspicion}
