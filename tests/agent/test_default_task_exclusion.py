@@ -5,14 +5,18 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.control.enforced_profiles import ClaimedProfile
-from guildhall.accounting.profiles import ExcludeTask
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.profiles import ExcludeTask, MaxUpdateNorm
 from guildhall.agent.visits import VisitRunner
 from guildhall.config import FileSource
 from guildhall.data.sources import open_dataset
+from guildhall.learning.exclusion import count_tasks
 from guildhall.member import preview
 from guildhall.member.recomputation import UpdateRecomputer
 from guildhall.models.factory import build_model
+from guildhall.trials.measurement import AppliedUpdate, measure_update
 from guildhall.wire.agent_messages import LocalRequest, VisitIdentity, VisitKey
+from guildhall.wire.trial_messages import TrialQuery
 from tests.support.masked_tokens import MASKED_SPEC
 
 SPEC = replace(MASKED_SPEC, tasks=MASKED_SPEC.tasks[:2])
@@ -84,3 +88,16 @@ def test_preview_reads_the_rows_that_its_draft_would_keep(monkeypatch):
     monkeypatch.setattr(preview, "prefetch_step_states", lambda *_: [(entry, Mock())])
     preview.preview_draft(client, Mock(rules=(ExcludeTask("sentiment"),)), [], 1)
     assert recomputer.read_visit.call_args.kwargs == {"is_draft": True}
+
+
+@pytest.mark.parametrize(
+    ("names", "expected_count"), [(["default.csv"], 2), (["explicit.csv"], 1), (["task=text/prose.txt"], 0)]
+)
+def test_trial_counts_the_rows_without_a_task_that_its_exclusion_would_omit(tmp_path, names, expected_count):
+    config, model = create_config(tmp_path, names), build_model(SPEC)
+    dataset = open_dataset(config.data, SPEC, config.data_directory)
+    task_counts = count_tasks(SPEC, dataset.read_batch(range(dataset.sample_count)).tasks)
+    fractions, weights = VisitRunner(model, dataset, region="").hello.unnamed_fractions, model.initial_weights
+    update = AppliedUpdate(0 * weights, weights, weights, TrainingPolicy(), task_counts, fractions)
+    for rule, count in (ExcludeTask(SPEC.tasks[0].name), expected_count), (MaxUpdateNorm(1), 0):
+        assert measure_update(model, TrialQuery((rule,), {}, {}, 7), update).excluded_count == count

@@ -98,6 +98,19 @@ class FileDataset:
             self._require_current_files(indexes)
         return create_batch(spec, list(filter(None, samples)))
 
+    def measure_unnamed_fractions(self, max_sample_count: int) -> dict[int, float]:
+        """Return, by task index, the part of a fixed random selection that any exclusion would omit."""
+        flags_by_task: dict[int, list[bool]] = {}
+
+        def record_passage(_: Segment, passage: Document) -> bool:
+            flags_by_task.setdefault(passage.task_index, []).append(passage.may_have_target)
+            return True
+
+        size = min(self.sample_count, max_sample_count)
+        for index in np.sort(np.random.default_rng(0).choice(self.sample_count, size, replace=False)):
+            self._read_sample(int(index), record_passage)
+        return {task: sum(flags) / len(flags) for task, flags in flags_by_task.items() if any(flags)}
+
     def _require_current_files(self, indexes: Indexes) -> None:
         """Compare what gives the rows their meaning, and is no part of their blocks."""
         segments = (self._find_segment(int(index))[0] for index in indexes)

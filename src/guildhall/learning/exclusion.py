@@ -22,6 +22,11 @@ def list_excluded_tasks(spec: ModelSpec, rules: Iterable[Rule]) -> tuple[int, ..
     return tuple(index for index, task in enumerate(spec.tasks) if task.name in names)
 
 
+def omits_unnamed_rows(spec: ModelSpec, rules: Iterable[Rule]) -> bool:
+    """Return whether rules make a node omit the rows that name no task; see FileDataset.read_batch."""
+    return bool({*list_excluded_tasks(spec, rules)} - {spec.text_task_index})
+
+
 def omit_tasks(batch: Batch, task_indexes: Sequence[int]) -> Batch:
     """Return the other rows of batch, in order. There may be none."""
     return batch[np.flatnonzero(~np.isin(batch.tasks, task_indexes))] if task_indexes else batch

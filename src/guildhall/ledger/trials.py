@@ -38,6 +38,8 @@ class Trial(msgspec.Struct, frozen=True, omit_defaults=True):
     is_stopped: bool = False
     # Set by the first process whose clock has passed expiry_timestamp, so that all others agree with it.
     is_expired: bool = False
+    # The profile at the start, with which the report compares rules. None before release 0.6.0.
+    base_rules: Rules | None = None
     refusing_node_ids: tuple[str, ...] = ()
     skill_totals: MemberTotals = {}
     failed_count: int = 0

@@ -19,11 +19,12 @@ class TrialRequest(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class TrialReport(Struct, frozen=True, kw_only=True):
-    """What rules would have cost in addition to the profile in force. They are not in force.
+    """What rules would have cost in addition to the profile at the trial's start. They are not in force.
 
     The counts and credits cover the evaluated updates. Credit is a net score, in units of 1e-9 loss.
     amount_cents is the member's part of revenue_cents in the open month, and forgone_cents is the part of it
-    that rules would cost in the long run. These three are null if no revenue is known.
+    that rules would cost in the long run. These three are null if no revenue is known. Otherwise,
+    forgone_pay_fraction is their ratio, which is lower for a member with a large part of the revenue.
     refusing_node_ids are the protected nodes without allow_trials. notes qualify the estimate.
     """
 

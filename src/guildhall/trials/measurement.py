@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.entries import Status
-from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
 from guildhall.accounting.profiles import (
     PROJECTION_SUFFIX,
     get_omitted_task_names,
@@ -19,6 +19,7 @@ from guildhall.accounting.profiles import (
 )
 from guildhall.data.batch import decode_batch
 from guildhall.formats.weights import Vector
+from guildhall.learning.exclusion import omits_unnamed_rows
 from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.projection import DirectionBuilder, Projection, split_probe
 from guildhall.learning.skill_baseline import (
@@ -45,12 +46,13 @@ class AppliedUpdate(NamedTuple):
     policy: TrainingPolicy
     # The update's samples, by task name.
     task_counts: Mapping[str, int]
+    # By task index, the part of those samples that name no task.
+    unnamed_fractions: Mapping[int, float] = {}
 
 
 def measure_update(model: FlatModel, query: TrialQuery, update: AppliedUpdate) -> TrialMeasurement:
     """A worker has no samples, so those that the rules omit are counted, but remain in the update."""
-    omitted_names = get_omitted_task_names(query.rules)
-    kept_counts = {name: count for name, count in update.task_counts.items() if name not in omitted_names}
+    kept_counts = _count_kept_samples(model.spec, query, update)
     excluded_count = sum(update.task_counts.values()) - sum(kept_counts.values())
     if not kept_counts:
         return TrialMeasurement(None, excluded_count)
@@ -84,6 +86,20 @@ def measure_update(model: FlatModel, query: TrialQuery, update: AppliedUpdate) -
     if verdict.status != Status.APPLIED:
         return TrialMeasurement(verdict.rule_index, excluded_count)
     return TrialMeasurement(None, excluded_count, verdict.skill_gains, removed_sketch)
+
+
+def _count_kept_samples(spec: ModelSpec, query: TrialQuery, update: AppliedUpdate) -> dict[str, int]:
+    omitted_names, counts = get_omitted_task_names(query.rules), {}
+    fractions = update.unnamed_fractions if omits_unnamed_rows(spec, query.rules) else {}
+    # Rounding at a random threshold keeps the sum over small visits unbiased.
+    offset = np.random.default_rng(query.sketch_seed).random()
+    for index, task in enumerate(spec.tasks):
+        count = update.task_counts.get(task.name, 0)
+        if task.name not in omitted_names and (
+            count := count - int(count * fractions.get(index, 0) + offset)
+        ):
+            counts[task.name] = count
+    return counts
 
 
 def sketch_vector(vector: NDArray[np.floating], seed: int) -> NDArray[np.float64]:

@@ -81,6 +81,8 @@ class Hello(Message, frozen=True):
     allows_trials: bool = False
     # See NodeDataChanged.
     mean_token_count: ReportedTokenCount = 0
+    # For trials; see FileDataset.measure_unnamed_fractions. A protected node keeps them to itself.
+    unnamed_fractions: Annotated[dict[int, Annotated[float, Meta(ge=0, le=1)]], Meta(max_length=1024)] = {}
 
 
 class SignedRenewal(Struct, frozen=True):

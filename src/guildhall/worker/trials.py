@@ -21,7 +21,7 @@ from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
 from guildhall.errors import GuildhallError
 from guildhall.formats.weights import Vector
-from guildhall.learning.exclusion import count_tasks
+from guildhall.learning.exclusion import count_tasks, omits_unnamed_rows
 from guildhall.learning.step_scoring import UpdateScore
 from guildhall.learning.update import compute_scale
 from guildhall.learning.vectors import compute_dot_product
@@ -201,6 +201,9 @@ class TrialRunner:
             parent.second_moment.copy(),
             control.policy,
             count_tasks(self._model.spec, attempt.trunk_result.tasks),
+            {}
+            if omits_unnamed_rows(self._model.spec, attempt.request.member.profile.rules)
+            else attempt.session.hello.unnamed_fractions,
         )
         return self._process.start_measurement(query, update) if step.parent.is_valid() else None
 

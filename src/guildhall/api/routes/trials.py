@@ -7,6 +7,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from guildhall.accounting.control.state import validate_rules
+from guildhall.accounting.profiles import Profile
 from guildhall.api.access import PROFILE_READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
@@ -23,12 +24,19 @@ MAX_TRIAL_SECONDS = 86_400
 @group.add_operation("PUT", "/v1/members/{member_id}/trial", ("member",))
 async def start_trial(context: RequestContext, member_id: str, body: TrialRequest) -> TrialReport:
     """Replace the member's trial, unless the same one is running. It ends by itself, within a day."""
-    context.view.control.get_enrolled_member(member_id)
+    base_rules = context.view.control.get_enrolled_member(member_id).profile.rules
     if not body.rules:
         raise InvalidInputError("rules is empty; a trial needs at least one rule")
     validate_rules(context.view.control, member_id, body.rules)
     now = int(time.time())
-    trial = Trial(secrets.token_hex(8), body.rules, body.update_count, now, now + MAX_TRIAL_SECONDS)
+    trial = Trial(
+        secrets.token_hex(8),
+        body.rules,
+        body.update_count,
+        now,
+        now + MAX_TRIAL_SECONDS,
+        base_rules=base_rules,
+    )
 
     def replace_trial(stored: Trial | None) -> Trial | None:
         is_same = (
@@ -51,15 +59,12 @@ async def get_trial(context: RequestContext, member_id: str, revenue_cents: int 
     amount_cents = (await treasury.preview_settlement(view.open_month, revenue_cents)).amounts.get(
         member_id, 0
     )
-    fraction = report.forgone_pay_fraction
-    return replace(
-        report,
-        revenue_cents=revenue_cents,
-        amount_cents=amount_cents,
-        forgone_cents=None
-        if fraction is None
-        else compute_forgone_cents(amount_cents, revenue_cents, fraction),
-    )
+    report = replace(report, revenue_cents=revenue_cents, amount_cents=amount_cents)
+    if (fraction := report.forgone_pay_fraction) is None:
+        return report
+    cents = compute_forgone_cents(amount_cents, revenue_cents, fraction)
+    fraction = cents / amount_cents if amount_cents else fraction
+    return replace(report, forgone_cents=cents, forgone_pay_fraction=fraction)
 
 
 @group.add_operation("DELETE", "/v1/members/{member_id}/trial", ("member",))
@@ -84,4 +89,6 @@ def _create_report(context: RequestContext, member_id: str, trial: Trial | None)
     member = context.view.control.get_member(member_id)
     if trial is None:
         raise NotFoundError(f"member_id={member_id!r} has no trial; start one with `guildhall trial start`")
+    if trial.base_rules is not None:
+        member = replace(member, profile=Profile(rules=trial.base_rules))
     return create_report(trial, context.view, member, time.time())
