@@ -3,11 +3,13 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from guildhall.accounting.control import events
 from guildhall.accounting.control.pay_rules import PayRules
-from guildhall.accounting.control.quotas import count_distinct_samples
+from guildhall.accounting.control.quotas import allocate_batch, count_distinct_samples
 from guildhall.accounting.control.state import DatasetIndex, apply_events
+from guildhall.testing.checks.reference_schedule import ReferenceSchedule
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
 
 COPIER_ID, ORIGINAL_ID, THIRD_ID = MEMBER_IDS
@@ -82,6 +84,14 @@ def test_copy_never_displaces_the_first_reporter(changes):
     control = apply_after_copy(changes)
     assert count_distinct_samples(control.list_enrolled_members()) == [1, changes[-1].sample_count, 500]
     assert get_row_priority(control, ORIGINAL_ID) < get_row_priority(control, COPIER_ID)
+
+
+@pytest.mark.parametrize("name", HISTORIES)
+def test_copy_counts_only_if_nothing_but_an_equal_size_shows_which_node_was_first(name):
+    control = apply_after_copy(changes := HISTORIES[name], format_version=6)
+    copy_size = 1000 if name == "copy enrolled at a model change" else 1
+    expected_sizes = [copy_size, changes[-1].sample_count, 500]
+    assert count_distinct_samples(control.list_enrolled_members()) == expected_sizes
 
 
 @pytest.mark.parametrize("changes", HISTORIES.values(), ids=HISTORIES)
@@ -159,6 +169,44 @@ def test_source_digest_of_another_member_gives_no_priority():
     assert count_distinct_samples(control.list_enrolled_members()) == [600, 1, 500]
 
 
+CLAIM, UPDATE = (
+    create_report(ORIGINAL_ID, "new", 600, source="older files"),
+    create_report(THIRD_ID, "new", 600, source="files"),
+)
+CLAIMS = {
+    "before the owner's update": [MODEL_CHANGE, CLAIM, UPDATE],
+    "after the owner's update": [MODEL_CHANGE, UPDATE, CLAIM],
+    "without a model change": [create_report(ORIGINAL_ID, "third", 500, source="older files")],
+    "repeated": [MODEL_CHANGE, CLAIM, UPDATE, create_report(ORIGINAL_ID, "other"), CLAIM],
+    "and then the owner's files": [MODEL_CHANGE, CLAIM, UPDATE, replace(CLAIM, source_digest="files")],
+    "at two model changes": [
+        *(MODEL_CHANGE, CLAIM, UPDATE, MODEL_CHANGE),
+        *(replace(each, dataset_digest="newer") for each in (CLAIM, UPDATE)),
+    ],
+}
+
+
+@pytest.mark.parametrize("claim", CLAIMS.values(), ids=CLAIMS)
+def test_modified_older_node_cannot_claim_anothers_rows_for_its_own_files(claim):
+    changes = [create_report(ORIGINAL_ID, "order:set", source="older files"), *SOURCE_REPORTS, *claim]
+    members = apply_after_copy(changes, format_version=6).list_enrolled_members()
+    assert count_distinct_samples(members)[2] == members[2].sample_count
+    # Stored steps keep their quotas.
+    assert count_distinct_samples(apply_after_copy(changes, format_version=5).list_enrolled_members())[2] == 1
+
+
+@pytest.mark.parametrize("copy", ["replaced dataset of that size", "new node"])
+def test_copy_of_the_same_files_is_proven_at_a_model_change(copy):
+    control = apply_after_copy([*SOURCE_REPORTS, MODEL_CHANGE, *COPIES[copy], UPDATE], format_version=6)
+    assert count_distinct_samples(control.list_enrolled_members()) == [1, 1000, 600]
+
+
+def test_second_node_of_a_member_adds_nothing_after_a_model_change():
+    second_node = events.NodeEnrolled(THIRD_ID, "next", ("serial",)), replace(UPDATE, node_id="next")
+    control = apply_after_copy([*SOURCE_REPORTS, MODEL_CHANGE, UPDATE, *second_node], format_version=6)
+    assert count_distinct_samples(control.list_enrolled_members())[2] == 600
+
+
 class ExhaustiveIndex(DatasetIndex):
     def _select_members(self, state, member_ids):
         return list(state.members.values())
@@ -174,3 +222,16 @@ def test_index_of_datasets_gives_the_result_of_reading_every_node(seed):
         log.append(events.Event(expected.sequence + 1, MODEL_CHANGE if generator.random() < 0.1 else report))
         expected = apply_events(expected, log[-1:], ExhaustiveIndex())
         assert apply_events(initial, log) == expected
+
+
+def test_independent_checker_counts_the_same_nodes():
+    generator, genesis = random.Random(0), MemoryLedger().replicas.records[0]
+    for _ in range(200):
+        changes = [events.PayRulesScheduled(PayRules(), FIRST_MONTH), events.PayRulesAdopted(FIRST_MONTH)]
+        for _ in range(7):
+            member_id, digest, source = map(generator.choice, (MEMBER_IDS, "abc", ["", "x", "y", "z"]))
+            report = create_report(member_id, digest, source=source)
+            changes.append(MODEL_CHANGE if generator.random() < 0.15 else report)
+        log = *genesis.events, *(events.Event(*each) for each in enumerate(changes, len(genesis.events) + 1))
+        (reference := ReferenceSchedule()).skip_step(replace(genesis, events=log))
+        assert reference.quotas.tolist() == list(allocate_batch(apply_events(None, log)).quotas.values())

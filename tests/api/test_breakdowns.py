@@ -329,14 +329,23 @@ async def test_unverified_size_explains_only_a_quota_below_the_average():
     assert get_costs(await ledger.create_breakdown()) == {("unverified_size", None): 10_000}
 
 
+@pytest.mark.parametrize(
+    ("size", "token_count", "expected_code", "expected_advice"),
+    [(1000, 8, "size_limit", "counts samples"), (125, 32, "unrecorded_length", "--tokens")],
+)
 @run_async
-async def test_limit_far_below_the_reported_size_is_named():
+async def test_record_that_lowers_the_quota_is_named(size, token_count, expected_code, expected_advice):
     ledger = TableLedger()
-    change = events.SampleLimitChanged(MEMBER_IDS[0], 125)
-    ledger.control = apply_events(ledger.control, [events.Event(ledger.control.sequence + 1, change)])
+    changes = (
+        events.SampleLimitChanged(MEMBER_IDS[0], 125),
+        events.NodeDataChanged(MEMBER_IDS[0], "node", size, "own", "", token_count),
+        *(events.NodeDataChanged(key, "node", 1000, key, "", 8) for key in MEMBER_IDS[1:]),
+    )
+    log = (events.Event(*each) for each in enumerate(changes, ledger.control.sequence + 1))
+    ledger.control = apply_events(ledger.control, log)
     ledger.set_columns(slice(None), sample_count=QUOTA // 2, score=SCORE // 2)
     (line, _) = (await ledger.create_breakdown()).lines
-    assert (line.code, "counts samples" in line.advice) == ("size_limit", True)
+    assert (line.code, expected_advice in line.advice) == (expected_code, True)
 
 
 @run_async

@@ -38,6 +38,11 @@ _WORDING = {
         "Your quota of samples per step, compared with the average member's",
         "A member with more distinct samples supplies more of each training step, up to a limit.",
     ),
+    "unrecorded_length": (
+        "Your quota, which counts your long samples like short ones",
+        "Your size is verified, but your length is not. Ask the operator to record it with "
+        "`guildhall member limit --tokens`.",
+    ),
     "size_limit": (
         "Your quota, which follows a recorded size far below the size that your machines report",
         "Ask the operator to record your size again. It counts samples, as `guildhall node data` prints "

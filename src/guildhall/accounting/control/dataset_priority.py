@@ -22,6 +22,7 @@ class Report(Struct, frozen=True, array_like=True):
     abbreviation: bytes
     digest_sequence: int
     model_index: int
+    proven_sequence: int = 0
 
 
 class Original(Struct, frozen=True, array_like=True):
@@ -56,6 +57,10 @@ class Node(Struct, frozen=True, array_like=True):
     source_sequence: int = 0
     # See NodeDataChanged.
     mean_token_count: int = 0
+    # The sequences at which its member first reported set_digest and source_digest. A priority can be older,
+    # on the node's own word. 0 if the report has a format version below 6.
+    proven_sequence: int = 0
+    proven_source_sequence: int = 0
 
     @property
     def set_digest(self) -> str:
@@ -77,9 +82,9 @@ class Node(Struct, frozen=True, array_like=True):
 
 def list_first_reporters(nodes: Iterable[Node]) -> set[int]:
     """Return the indexes of the nodes that precede every other one with a part of their dataset_digest."""
-    first_indexes, claims = set(), []
-    for node in nodes:
-        first_indexes.add(node.index)
+    nodes_by_index, claims = {node.index: node for node in nodes}, []
+    first_indexes = set(nodes_by_index)
+    for node in nodes_by_index.values():
         *other_parts, set_digest = node.dataset_digest.split(DIGEST_SEPARATOR)
         claims.append((node.digest_sequence, node.index, set_digest, set_digest))
         sequence = node.report_sequence or node.digest_sequence
@@ -88,9 +93,41 @@ def list_first_reporters(nodes: Iterable[Node]) -> set[int]:
     for _, index, part, set_digest in sorted(claims):
         holder_index, holder_set_digest = holders.setdefault(part, (index, set_digest))
         # Between nodes with the same set of rows, it does not matter which had them in this order first.
-        if holder_index != index and (part == set_digest or holder_set_digest != set_digest):
+        if holder_index == index or (part != set_digest and holder_set_digest == set_digest):
+            continue
+        if part != holder_set_digest or _is_proven_copy(nodes_by_index[index], nodes_by_index[holder_index]):
             first_indexes.discard(index)
     return first_indexes
+
+
+def _is_proven_copy(node: Node, holder: Node) -> bool:
+    """holder has the earlier priority for its set_digest, which node reports too.
+
+    If only holder's claim that its files are unchanged puts it first, either may have taken the other's rows.
+    Both then count, as they would if one of them had changed a single row.
+    """
+    has_same_files = bool(node.source_digest) and node.source_digest == holder.source_digest
+    return (
+        holder.proven_sequence <= node.digest_sequence
+        # Only nodes of one member share it.
+        or holder.proven_sequence == node.proven_sequence
+        or (node.original is not None and node.original.node_index == holder.index)
+        or (has_same_files and holder.proven_source_sequence <= node.digest_sequence)
+    )
+
+
+def record_proof(previous: Node, node: Node, sequence: int, own_nodes: Collection[Node]) -> Node:
+    """Return node, which the event of sequence has made of previous. own_nodes include previous."""
+    abbreviation = _abbreviate_digest(node.set_digest)
+    reports = (report for each in own_nodes for report in _list_reports(each))
+    sequences = (report.proven_sequence for report in reports if report.abbreviation == abbreviation)
+    if node.set_digest != previous.set_digest:
+        node = replace(node, proven_sequence=min(sequences, default=sequence))
+    if node.source_digest != previous.source_digest:
+        holders = (each for each in own_nodes if each.source_digest == node.source_digest)
+        source_sequence = min((each.proven_source_sequence for each in holders), default=sequence)
+        node = replace(node, proven_source_sequence=source_sequence)
+    return node
 
 
 def mark_copies(node: Node, nodes: Iterable[Node]) -> list[Node]:
@@ -99,7 +136,8 @@ def mark_copies(node: Node, nodes: Iterable[Node]) -> list[Node]:
     holders = [each for each in nodes if each.dataset_digest.endswith(set_digest)]
     holders = [each for each in holders if each.sample_count and each.set_digest == set_digest]
     holders.sort(key=lambda each: (each.digest_sequence, each.index))
-    return [replace(each, original=Original(holders[0].index, node.model_index)) for each in holders[1:]]
+    copies = (each for each in holders[1:] if _is_proven_copy(each, holders[0]))
+    return [replace(each, original=Original(holders[0].index, node.model_index)) for each in copies]
 
 
 def assign_priority(
@@ -152,8 +190,9 @@ def _list_reports(node: Node) -> tuple[Report, ...]:
     """Return that of the current dataset, unless it is empty, and then the earlier ones."""
     if not node.sample_count:
         return node.earlier_reports
+    abbreviation = _abbreviate_digest(node.set_digest)
     report = Report(
-        node.sample_count, _abbreviate_digest(node.set_digest), node.digest_sequence, node.model_index
+        node.sample_count, abbreviation, node.digest_sequence, node.model_index, node.proven_sequence
     )
     others = (each for each in node.earlier_reports if each.abbreviation != report.abbreviation)
     return report, *sorted(others, key=lambda each: -each.sample_count)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.control import events
 from guildhall.accounting.control.dataset_priority import Node as Node
-from guildhall.accounting.control.dataset_priority import assign_priority, mark_copies
+from guildhall.accounting.control.dataset_priority import assign_priority, mark_copies, record_proof
 from guildhall.accounting.control.member_keys import ProfileTerms, Purpose, SignedProfile, verify_successor
 from guildhall.accounting.control.model_changes import (
     EarlierModel,
@@ -538,6 +538,8 @@ def _change_node_data(
             node = assign_priority(previous, node, change.source_digest, own_nodes, nodes)
     if change.source_digest:
         node = replace(node, source_digest=change.source_digest, source_sequence=node.digest_sequence)
+    if state.pay_rules and event.format_version >= 6:
+        node = record_proof(previous, node, event.sequence, state.members[change.member_id].nodes.values())
     state = _replace_node(state, state.members[change.member_id], node)
     datasets.add_member(state.members[change.member_id])
     return state

@@ -11,7 +11,12 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from guildhall.accounting.control.pay_rules import PayRules
-from guildhall.accounting.control.quotas import allocate_batch, count_distinct_samples, has_low_limit
+from guildhall.accounting.control.quotas import (
+    allocate_batch,
+    count_distinct_samples,
+    has_low_limit,
+    has_unrecorded_length,
+)
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.pay.discount_causes import infer_discount_code
@@ -142,8 +147,11 @@ def attribute_losses(
     if scale > 1:
         losses[UNSAMPLED], remainder = Loss(remainder - quota_loss), quota_loss
     code = "duplicate_dataset" if member_id in quotas.duplicate_dataset_ids else "data_size"
-    if remainder > 0 and (member := quotas.control.members.get(member_id)) and has_low_limit(member):
-        code = "size_limit"
+    if remainder > 0 and (member := quotas.control.members.get(member_id)):
+        if has_low_limit(member):
+            code = "size_limit"
+        elif code == "data_size" and has_unrecorded_length(quotas.control, member):
+            code = "unrecorded_length"
     return dict(losses) | {LossCause("quota", code): Loss(remainder)}
 
 

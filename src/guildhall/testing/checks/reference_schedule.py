@@ -63,6 +63,9 @@ class _Node:
     # The last source_digest that it has reported, with its digest_sequence then.
     source: tuple[str, int] | None = None
     mean_token_count: int = 0
+    # When its member first reported its rows and its source_digest. 0 before format version 6.
+    first_sequence: int = 0
+    first_source_sequence: int = 0
 
 
 @dataclass
@@ -78,6 +81,8 @@ class _Member:
     # Whether the previous step has an entry of this member.
     has_entry: bool = False
     nodes: dict[str, _Node] = field(default_factory=dict)
+    # By the digest of each set of rows that its nodes have reported.
+    first_sequences: dict[str, int] = field(default_factory=dict)
 
 
 class ReferenceSchedule:
@@ -308,7 +313,12 @@ class ReferenceSchedule:
                     )
                 node.sample_count, node.dataset_digest = sample_count, dataset_digest
                 node.mean_token_count = event.change.mean_token_count
+                sequence = event.sequence if self._has_pay_rules and event.format_version >= 6 else 0
+                node.first_sequence = member.first_sequences.setdefault(rows, sequence)
                 if source_digest:
+                    holders = (each for each in member.nodes.values() if _get_source(each) == source_digest)
+                    sequences = (each.first_source_sequence for each in holders)
+                    node.first_source_sequence = min(sequences, default=sequence)
                     node.source = source_digest, node.digest_sequence
                 if sample_count:
                     node.reports[rows] = sample_count, node.digest_sequence, node.model_index
@@ -327,7 +337,7 @@ class ReferenceSchedule:
         priorities = [each.reports[rows][1] for each in member.nodes.values() if rows in each.reports]
         if node.sample_count:
             first, *copies = list_holders(node.dataset_digest.split(":")[-1])
-            for copy in copies:
+            for copy in (each for each in copies if not _is_disputed(each, first)):
                 copy.original = first.index, node.model_index
         if sample_count and node.original and node.original[1] == self._model_index:
             node.original = None
@@ -342,13 +352,14 @@ class ReferenceSchedule:
 
     def _compute_quotas(self) -> tuple[Integers, list[Integers]]:
         sizes = dict.fromkeys(self._members, 0)
-        digests: set[str] = set()
+        holders: dict[str, _Node] = {}
         for member, node in sorted(self._nodes, key=lambda pair: pair[1].digest_sequence):
             if not (member.is_enrolled and node.is_usable):
                 continue
             parts = set(node.dataset_digest.split(":"))
-            is_copy = self._has_pay_rules and bool(parts & digests)
-            digests |= parts
+            earlier_nodes = (holders.setdefault(part, node) for part in parts)
+            originals = [each for each in earlier_nodes if each is not node and not _is_disputed(node, each)]
+            is_copy = self._has_pay_rules and bool(originals)
             sizes[member.member_id] += 0 if is_copy else node.sample_count
         for member_id, member in self._members.items():
             # A member that has only copies keeps the minimum quota.
@@ -381,6 +392,20 @@ class ReferenceSchedule:
             elif member.sample_limit is not None:
                 lengths[member_id] = min(lengths[member_id], self._latest_lengths.get(member_id, 0))
         return [Fraction(length, ranking[(len(ranking) - 1) // 2]) for length in lengths.values()]
+
+
+def _get_source(node: _Node) -> str:
+    return node.source[0] if node.source else ""
+
+
+def _is_disputed(node: _Node, holder: _Node) -> bool:
+    """Return whether holder precedes node only by its own claim that its files are unchanged."""
+    if node.first_sequence == holder.first_sequence or (node.original and node.original[0] == holder.index):
+        return False
+    sequences = [holder.first_sequence]
+    if _get_source(node) == _get_source(holder) != "":
+        sequences.append(holder.first_source_sequence)
+    return min(sequences) > node.digest_sequence
 
 
 def replay_schedule(records: Iterable[StepRecord], preloaded_step_count: int = 0) -> Iterator[Violation]:
