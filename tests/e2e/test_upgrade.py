@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from guildhall.accounting.audit.exports import audit_export
+from guildhall.accounting.pay.valuation import RULE_VERSION
 from guildhall.config import AgentConfig, load_config
 from guildhall.formats.frames import encode_frames
 from guildhall.formats.migrations import POLICY_MIGRATION
@@ -20,6 +21,7 @@ from tests.support.proofs import assert_checkpoint_verifies
 from tests.support.released import RELEASE_0_1, RELEASES, assert_released_values, read_files
 from tests.support.training import wait_for_entry
 
+ENDED_MONTH = "2998-12"
 SETTLED_MONTH = "2999-01"
 OPEN_MONTH = "2999-02"
 
@@ -51,6 +53,16 @@ def assert_released_state(release, client):
         assert_released_values(client.get_profile(member_id), profile)
     for entry in release.expected["entries"].values():
         assert_released_values(client.get_entries(entry["member_id"], entry["step"], 1).entries, [entry])
+
+
+def assert_ended_month_keeps_its_rule(release, client):
+    """The earlier release must be able to reconcile that month's payments after going back."""
+    if release.format_version >= 3:
+        assert client.preview_settlement(ENDED_MONTH, 1).rule_version == release.format_version - 2
+    if expected := release.expected.get("unsettled_month"):
+        assert_released_values(client.preview_settlement(ENDED_MONTH, expected["revenue_cents"]), expected)
+    # It has only steps of the earlier release so far.
+    assert client.preview_settlement(OPEN_MONTH, 1).rule_version == RULE_VERSION
 
 
 def assert_quality_spans_the_upgrade(release, client):
@@ -95,6 +107,7 @@ def test_released_cluster_opens_whole_and_continues(release, cluster, tmp_path):
     with cluster.create_client("operator") as operator, cluster.create_client("treasurer") as treasurer:
         with cluster.create_client("auditor") as auditor:
             assert_released_state(release, auditor)
+            assert_ended_month_keeps_its_rule(release, auditor)
         operator.set_paused(False)
         applied = wait_for_entry(
             cluster, "open", lambda entry: entry.status == "applied", release.model_version

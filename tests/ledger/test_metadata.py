@@ -180,7 +180,7 @@ async def test_refused_change_does_not_affect_its_batch():
         MemberAdmitted("\ud800"),
         ProfileEdited("alder", 1, (MaxUpdateNorm(float("nan")),)),
         ProfileEdited("alder", 1, (MaxUpdateNorm(-1.0),)),
-        ProfileEdited("alder", 1, (DenyAll(),) * 33),
+        ProfileEdited("alder", 1, (DenyAll(),) * 34),
         NodeDataChanged("alder", "node", 2**70, ""),
         NodeDataChanged("alder", "node", "many", ""),
         NodeEnrolled("alder", "node", ("1" * 20000,)),

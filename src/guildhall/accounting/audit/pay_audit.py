@@ -112,7 +112,7 @@ class PayAuditor:
                 upgrade = f"the upgrade that introduced rule_version={version + 1}"
                 if settlement.end_step > self._last_end_steps.get(version, 0):
                     raise IntegrityError(f"{statement}, but the month ended after {upgrade}")
-                unverified.append(f"{statement}, which is right only if it preceded {upgrade}")
+                unverified.append(f"{statement}, which is right only if the month ended before {upgrade}")
             follows_calendar = settlement.rule_version >= FIRST_CALENDAR_RULE_VERSION
             if not follows_calendar:
                 step = max(step for step in self._rules if step < settlement.end_step)

@@ -29,6 +29,8 @@ INCARNATIONS = PREFIX + "incarnations/"
 # By month. The first holds the settlements of releases before 0.5.0, and the second a SettlementDigest.
 SETTLEMENTS = PREFIX + "settlements/"
 SETTLEMENT_DIGESTS = PREFIX + "settlement-digests/"
+# By month, the version of the settlement rule when it ended. Releases before 0.6.0 wrote none.
+RULE_VERSIONS = PREFIX + "rule-versions/"
 # By first step; see months.earlier_totals. The values are derived and may be deleted.
 EARLIER_TOTALS = PREFIX + "earlier-totals/"
 ADJUSTMENTS = PREFIX + "adjustments/"

@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from guildhall.accounting.control.months import Month, get_next_month
+from guildhall.accounting.pay.valuation import RULE_VERSION
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import (
     Condition,
@@ -50,4 +51,5 @@ async def finish_month_end(store: TransactionStore, calendar: keys.Calendar, end
     """End the last month at end_step, the model version that was read together with calendar."""
     *earlier, last = calendar.months
     months = (*earlier, replace(last, end_step=end_step), Month(get_next_month(last.month), end_step))
-    await replace_calendar(store, calendar, keys.Calendar(months))
+    rule_version = Put(keys.RULE_VERSIONS + last.month, keys.encode_number(RULE_VERSION))
+    await replace_calendar(store, calendar, keys.Calendar(months), rule_version)

@@ -21,12 +21,14 @@ from guildhall.accounting.pay.valuation import (
     FIRST_CALENDAR_RULE_VERSION,
     RULE_VERSION,
     is_history_complete,
+    list_rule_versions,
     value_months,
 )
-from guildhall.accounting.records import decode_record
+from guildhall.accounting.records import decode_record, decode_record_header
 from guildhall.errors import GuildhallError
 from guildhall.ledger.control.metadata import LedgerView
-from guildhall.ledger.keyspace.transactions import TransactionStore
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import Get, TransactionStore
 from guildhall.ledger.months.adjustment_log import read_adjustments
 from guildhall.ledger.months.earlier_totals import load_earlier_totals
 from guildhall.ledger.replication.replica_client import ReplicaClient
@@ -92,15 +94,31 @@ class MonthHistory:
         return {month: log.adjustments for month, log in zip(months, logs, strict=True) if log.adjustments}
 
 
-async def select_terms(
-    replicas: ReplicaClient, view: LedgerView, month: Month, rule_version: int | None = None
-) -> SettlementTerms:
-    """Decide which rule version settles month, and with which pay rules.
+async def _select_rule_version(
+    store: TransactionStore, replicas: ReplicaClient, view: LedgerView, month: Month
+) -> int:
+    """A month that an earlier release ended keeps the rule of the release that committed its last step.
 
-    rule_version is that of a settlement to reproduce, or None for a new one. For one generation of the
-    ledger, the result depends only on the month's name, its last step and rule_version.
+    After going back, that release accepts payments of such a month only if it computes the same amounts.
     """
-    rule_version = rule_version or RULE_VERSION
+    # A caller can truncate the open month.
+    if month.end_step is None or month not in view.months:
+        return RULE_VERSION
+    result = await store.run_transaction([], [Get(key := keys.RULE_VERSIONS + month.month)])
+    if key in result.values:
+        return keys.decode_number(result, key)
+    [record] = await replicas.get_records(view.head, month.end_step - 1, month.end_step)
+    return min(list_rule_versions(decode_record_header(record).format_version))
+
+
+async def select_terms(
+    replicas: ReplicaClient, view: LedgerView, month: Month, rule_version: int
+) -> SettlementTerms:
+    """Decide with which pay rules rule_version settles month.
+
+    For one generation of the ledger, the result depends only on the month's name, its last step and
+    rule_version.
+    """
     rule, end_step = view.control.get_settlement_rule(month.month), _get_end_step(view, month)
     model_tasks = SINGLE_TASK
     if rule_version < FIRST_CALENDAR_RULE_VERSION:
@@ -136,9 +154,13 @@ async def load_month_history(
     month: Month,
     rule_version: int | None = None,
 ) -> MonthHistory:
-    """An open month covers the steps up to the head of view. See select_terms for rule_version."""
+    """An open month covers the steps up to the head of view.
+
+    rule_version is that of a settlement to reproduce, or None for a new one.
+    """
+    rule_version = rule_version or await _select_rule_version(store, replicas, view, month)
     history = MonthHistory([], await select_terms(replicas, view, month, rule_version))
-    rule, rule_version = history.terms.rule, history.terms.rule_version
+    rule = history.terms.rule
     months = [month]
     if rule == "smoothed":
         earlier = (each for each in reversed(view.months) if each.month < month.month)
