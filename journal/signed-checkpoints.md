@@ -36,7 +36,7 @@ and a renewal keeps it, so HKDF derives the Ed25519 key from it. `--new-authorit
 and a digest of rules could be guessed, so the profile has a second salt that the treasurer does not receive.
 
 **Receipts.** A proof in the response to an edit would delay the veto, and an identical retry would no longer return the same response. The commands fetch the proof afterward.
-That needs signing on request, which one member could abuse, so concurrent requests share a checkpoint, and the latest must be 2 s plus 2 ms per member old. That interval also lets the auditor cosign, so only the latest checkpoint needs cosignatures.
+That needs signing on request, which one member could abuse, so concurrent requests share a checkpoint, and the latest must be 2 s plus 2 ms per member old. We expected that interval to let the auditor cosign, which was [wrong](replaced-checkpoints.md).
 
 **Node logs.** A node writes 39 bytes per sent update, without `fsync`. Each process starts a new file, so a file has no gaps. An applied entry without a row is a violation within a file and after the last one.
 Between two files it is a warning, because an old disk or a power loss looks the same.
@@ -66,7 +66,7 @@ A member verifies about 11,000 entries per second, which its rate limit determin
 ## What remains
 
 - A member's first run reads all its entries, and an auditor that starts reads the whole ledger.
-- Each of the auditor's rounds downloads and recomputes every settlement, so it grows by 12 settlements a year.
+- Each of the auditor's rounds downloads and stores every settlement and payout, so it grows by 12 months a year. It recomputes only the new settlements.
 - A rollback that loses only other members' pending changes, and is followed by as many new ones, is visible to a running auditor but not to this member.
 
 ## The design in release 0.5.0

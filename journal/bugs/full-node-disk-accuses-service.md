@@ -10,6 +10,6 @@
 **Rejected.** Refusing visits without a log would stop a member's earnings for a file that only an optional check reads. Warning about every entry after the last row would hide updates
 that a service invents for a stopped node.
 
-**What remains.** A file system that refuses even an empty file still causes the failure, until the log can be written again.
+**Later.** A file system that refused even an empty file [still caused the failure](node-log-gap-accuses-service.md).
 
 **Test.** `test_entry_after_the_last_row_is_a_violation_unless_a_write_has_failed`.

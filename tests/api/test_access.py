@@ -100,6 +100,8 @@ ALLOWED_CALLERS = {
     "POST /v1/restore/reconciliation": {"treasurer"},
     "POST /v1/signed-checkpoints": READERS,
     "GET /v1/signed-checkpoints/latest": INSPECTORS,
+    "GET /v1/signed-checkpoints": INSPECTORS,
+    "GET /v1/signed-checkpoints/{sequence}/cosignatures": READERS,
     "PUT /v1/signed-checkpoints/{sequence}/cosignature": {"auditor"},
     "GET /v1/members/{member_id}/proof": STAFF | {"member"},
 }

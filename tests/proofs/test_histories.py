@@ -163,5 +163,6 @@ def test_rollback_of_every_disk_and_the_second_history_after_it_leave_evidence(t
         failure = select_failures(verify_as_member(cluster, tmp_path / "proofs"))[HISTORY]
         assert failure.startswith("failed: the service has signed two different histories")
         assert show_evidence(tmp_path / "proofs")["history"] == failure
-        with pytest.raises(IntegrityError, match="does not contain the signed"):
+        # The auditor first verifies the replaced checkpoints, in which the steps are still missing.
+        with pytest.raises(IntegrityError, match=r"the steps from .* were lost.*no restore"):
             audit_checkpoint(cluster, tmp_path / "auditor")

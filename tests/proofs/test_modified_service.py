@@ -1,17 +1,27 @@
 """What a member's command and an auditor report about a service that alters its answers."""
 
+import itertools
+import time
+from types import SimpleNamespace
+
+import msgspec
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
 from guildhall.accounting.control.enforced_profiles import EnforcedProfile
 from guildhall.accounting.profiles import MaxTotalSkillGain, MaxUpdateNorm
+from guildhall.cli import audit
+from guildhall.cli.proof import add_proof
 from guildhall.client import Client, statements
 from guildhall.config import AgentConfig, load_config, write_config
 from guildhall.errors import ConflictError, IntegrityError, InvalidInputError
 from guildhall.proofs.signatures import encode_public_key, sign_message
 from guildhall.proofs.verification.auditor import CheckpointAuditor
+from guildhall.proofs.verification.member import VerificationOptions, verify_member
 from guildhall.proofs.visit_log import get_log_directory, list_log_files
+from guildhall.schemas.problems import AuthenticationError
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_status, wait_for_steps
 from tests.support.commands import run_guildhall
 from tests.support.modified_service import ModifiedService
@@ -377,11 +387,73 @@ def test_auditor_does_not_cosign_a_wrong_root(cluster, service, tmp_path):
     assert "00" * 32 in evidence.read_text()
 
 
-def test_cosignature_must_be_valid_and_of_the_latest_checkpoint(cluster):
+def test_cosignature_must_be_valid_and_of_a_retained_checkpoint(cluster):
     key = Ed25519PrivateKey.generate()
     with cluster.create_client("auditor") as client:
         body = client.sign_checkpoint().body
         with pytest.raises(InvalidInputError):
             client.cosign_checkpoint(body.sequence, sign_message(key, replace(body, root="00" * 32)))
-        with pytest.raises(ConflictError):
+        with pytest.raises(InvalidInputError if body.sequence > 1 else ConflictError):
             client.cosign_checkpoint(body.sequence - 1, sign_message(key, body))
+        for sequence in (0, body.sequence + 1000):
+            with pytest.raises(ConflictError):
+                client.cosign_checkpoint(sequence, sign_message(key, body))
+
+
+@pytest.mark.parametrize("fields", [{}, {"amount_cents": 1}, {"month": "2100-02", "amount_cents": 0}])
+def test_verification_compares_what_a_receipt_states(cluster, verify, tmp_path, fields):
+    with cluster.create_client(MEMBER_ID) as client:
+        receipt = add_proof(client, MEMBER_ID, client.request_payout(MONTH, MEMBER_ID))
+    (path := tmp_path / "receipt.json").write_bytes(msgspec.json.encode(receipt | fields))
+
+    checks = verify("--receipt", path)
+    assert list(select_failures(checks)) == ["receipt receipt.json"] * bool(fields)
+    assert "evidence" not in checks
+
+
+def test_member_obtains_a_cosignature_although_every_checkpoint_is_replaced_before_it(
+    cluster, tmp_path, monkeypatch
+):
+    with (
+        cluster.create_client(MEMBER_ID) as member,
+        cluster.create_client("operator") as operator,
+        Client(member.api_urls, operator.issue_token("auditor").token, member.ca_file) as client,
+    ):
+        auditor = CheckpointAuditor(client, tmp_path)
+
+        def run_slow_round(_):
+            auditor.verify_latest()
+            operator.issue_token("treasurer")
+            operator.sign_checkpoint()
+            auditor.cosign_checkpoint()
+
+        # The member's wait between two polls is one round of the auditor.
+        clock = SimpleNamespace(sleep=run_slow_round, monotonic=itertools.count().__next__, time=time.time)
+        monkeypatch.setattr("guildhall.proofs.verification.member.time", clock)
+        options = VerificationOptions(auditor_key=auditor.public_key, timeout_seconds=3)
+        checks = verify_member(member, MEMBER_ID, tmp_path / "proofs", options)
+
+    statuses = {check.name: check.status for check in checks}
+    assert (statuses["auditor"], statuses["entries"]) == ("ok", "ok")
+
+
+@pytest.mark.parametrize("is_renewed", [True, False])
+def test_auditor_reads_a_renewed_token_and_exits_without_one(cluster, tmp_path, monkeypatch, is_renewed):
+    admin, token_file = cluster.admin, tmp_path / "auditor.token"
+    with cluster.create_client("operator") as operator:
+        tokens = [operator.issue_token("auditor") for _ in range(1 + is_renewed)]
+        token_file.write_text(tokens[0].token)
+
+        def revoke_token(_):
+            assert tokens, "the auditor continues with a revoked token"
+            token_file.write_text(tokens[-1].token)
+            operator.revoke_token(tokens.pop(0).token_sha256)
+
+        monkeypatch.setattr("guildhall.proofs.verification.auditor.time", SimpleNamespace(sleep=revoke_token))
+        arguments = ["--follow", tmp_path / "auditor", "--api-url", admin.api_urls[0]]
+        arguments += ["--token-file", token_file, "--ca-file", admin.ca_file]
+        result = CliRunner().invoke(audit.app, list(map(str, arguments)))
+
+    assert isinstance(result.exception, AuthenticationError), result.exception
+    assert not tokens
+    assert ("Continuing with the new token" in result.stdout) == is_renewed

@@ -1,4 +1,5 @@
 import errno
+import os
 from types import SimpleNamespace
 from unittest import mock
 
@@ -75,10 +76,58 @@ def test_entry_after_the_last_row_is_a_violation_unless_a_write_has_failed(
         log.append_visit(LoggedVisit(2, 3, 16, 8, 0))
     log.close()
 
-    check = NodeLogCheck("node", tmp_path, 0, lambda _: ())
+    assert check_step_2(tmp_path) == expected_status
+
+
+def check_step_2(directory):
+    check = NodeLogCheck("node", directory, 0, lambda _: ())
     visit = SimpleNamespace(node_id="node", node_index=3, sample_start=16, sample_count=8, attempt=0)
     check.add_entry(SimpleNamespace(status="applied", step=2, profile_version=0, path=[visit]), {})
-    assert check.create_check().status == expected_status
+    return check.create_check().status
+
+
+def test_start_without_a_visit_marks_that_the_disk_may_have_lost_rows(tmp_path):
+    write_steps(tmp_path, [1])
+    for _ in range(3):
+        write_steps(tmp_path, [])
+    assert (read_steps(tmp_path), check_step_2(tmp_path)) == ([[1], []], "warning")
+
+    write_steps(tmp_path, [2])
+    assert (read_steps(tmp_path), check_step_2(tmp_path)) == ([[1], [2]], "ok")
+
+
+def test_log_from_before_the_machines_restart_may_lack_its_last_rows(tmp_path):
+    write_steps(tmp_path, [1])
+    os.utime(list_log_files(tmp_path)[-1], (0, 0))
+
+    assert check_step_2(tmp_path) == "warning"
+
+
+def test_log_on_a_read_only_file_system_may_lack_its_last_rows(tmp_path, monkeypatch):
+    write_steps(tmp_path, [1])
+    monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_flag=os.ST_RDONLY))
+
+    assert check_step_2(tmp_path) == "warning"
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_gap_is_marked_on_a_disk_that_cannot_create_a_file(tmp_path, monkeypatch, is_restarted):
+    def open_existing(path, *arguments, open_descriptor=os.open, **options):
+        if not os.path.exists(path):
+            raise OSError(errno.ENOSPC, "no free inode")
+        return open_descriptor(path, *arguments, **options)
+
+    log = VisitLog(tmp_path)
+    log.append_visit(LoggedVisit(1, 3, 8, 8, 0))
+    log._file = mock.Mock(wraps=log._file, **{"write.side_effect": OSError(errno.ENOSPC, "disk full")})
+    monkeypatch.setattr(os, "open", open_existing)
+    if is_restarted:
+        log.close()
+        log = VisitLog(tmp_path)
+    log.append_visit(LoggedVisit(2, 3, 16, 8, 0))
+    log.close()
+
+    assert (read_steps(tmp_path), check_step_2(tmp_path)) == ([[1], []], "warning")
 
 
 def test_value_that_no_entry_can_have_fails_the_visit(tmp_path):

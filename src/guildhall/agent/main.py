@@ -162,6 +162,7 @@ async def _serve_config(
     computations: ComputationRunner,
     intercept_reply: ReplyInterceptor | None,
 ) -> None:
+    visit_log = VisitLog(get_log_directory(config.data_directory, config.name))
     model = _prepare_model(config)
     if model is None:
         # Open no session: a visit reveals the text, and Hello already identifies the dataset.
@@ -170,7 +171,6 @@ async def _serve_config(
     is_protected = get_disclosure(config) == Disclosure.PROTECTED
     sample_seconds = warm_up_agent(model, is_protected=is_protected)
     floor_spec = resolve_local_copy(model.spec)
-    visit_log = VisitLog(get_log_directory(config.data_directory, config.name))
     log_reply = UpdateLogger(visit_log).log_reply
     guard = ProfileGuard(get_profile_path(config), config.profile, model.digest)
     responder = TrialResponder(config.model)

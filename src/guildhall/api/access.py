@@ -14,7 +14,7 @@ from guildhall.accounting.profiles import list_relaxed_rules
 from guildhall.errors import PermissionDeniedError
 from guildhall.ledger.control.restrictions import is_veto
 from guildhall.schemas.operations import Traits
-from guildhall.schemas.problems import AuthenticationError
+from guildhall.schemas.problems import SUSPENDED_TOKEN_MESSAGE, AuthenticationError
 
 Roles = tuple[TokenRole, ...]
 
@@ -87,10 +87,7 @@ def _create_expiry_error(token: TokenIssued) -> AuthenticationError:
 def get_unrevoked_token(control: ControlState, token_sha256: str) -> TokenIssued:
     caller = control.tokens.get(token_sha256)
     if token_sha256 in control.restore.suspended_tokens:
-        raise AuthenticationError(
-            "the token is suspended, because the ledger was restored from a backup; the operator must "
-            "review it, beginning with `guildhall restore token`"
-        )
+        raise AuthenticationError(SUSPENDED_TOKEN_MESSAGE)
     if caller is None:
         raise AuthenticationError("the token is unknown, revoked or an enrollment token that is already used")
     return caller

@@ -21,6 +21,7 @@ from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.proofs.checkpoints import (
     Attestation,
+    AuditedCheckpoint,
     CheckpointBody,
     SignedAttestation,
     SignedCheckpoint,
@@ -34,8 +35,7 @@ from guildhall.system.loading_cache import LoadingCache
 SIGNING_INTERVAL_SECONDS = 300.0
 # New entries are hashed this often, so that signing itself has few left to hash.
 HASHING_INTERVAL_SECONDS = 5.0
-# A requested checkpoint waits until the latest is this old, which bounds the load on etcd and gives an
-# auditor the time to cosign.
+# A requested checkpoint waits until the latest is this old, which bounds the load on etcd and on an auditor.
 MIN_INTERVAL_SECONDS = 2.0
 MIN_INTERVAL_SECONDS_PER_MEMBER = 0.002
 # A ledger that is longer at its first signed checkpoint, which is one of an earlier release, is hashed from
@@ -96,6 +96,21 @@ class CheckpointSigner:
             raise UnavailableError("the service has not signed a checkpoint of this ledger yet")
         return latest
 
+    async def list_checkpoints(
+        self, view: LedgerView, start_sequence: int, end_sequence: int | None = None
+    ) -> list[AuditedCheckpoint]:
+        """Return those in [start_sequence, end_sequence) that are retained and current, oldest first."""
+        latest, tree, _ = await self.read_latest(view)
+        sequence = latest.body.sequence
+        end_sequence = sequence + 1 if end_sequence is None else end_sequence
+        store = self._ledger.store
+        checkpoints = await signed_checkpoints.read_replaced(
+            store, start_sequence, min(end_sequence, sequence)
+        )
+        if start_sequence <= sequence < end_sequence:
+            checkpoints.append(AuditedCheckpoint(latest, tree.salt_seed))
+        return [each for each in checkpoints if self._is_current(each, view)]
+
     async def attest_history(
         self, body: CheckpointBody, earlier_sha256: str, earlier_version: int
     ) -> SignedAttestation:
@@ -108,9 +123,9 @@ class CheckpointSigner:
         attestation = Attestation(body.compute_sha256(), earlier_sha256, earlier_version, earlier_hash)
         return SignedAttestation(attestation, sign_message(self._key, attestation))
 
-    def _is_current(self, latest: LatestCheckpoint, view: LedgerView) -> bool:
+    def _is_current(self, signed: LatestCheckpoint | AuditedCheckpoint, view: LedgerView) -> bool:
         """False after a restore or a change of the authorities, until the next checkpoint."""
-        body = latest.checkpoint.body
+        body = signed.checkpoint.body
         return body.generation >= get_generation(view.epoch) and body.service_key == self._public_key
 
     async def _follow_ledger(self, interval_seconds: float) -> None:
@@ -125,7 +140,8 @@ class CheckpointSigner:
                 and self._is_current(latest, view)
                 and time.monotonic() < latest.read_time + interval_seconds
             ):
-                await self._sign_checkpoint(latest.checkpoint if latest else None, view, hashed)
+                previous = AuditedCheckpoint(latest.checkpoint, latest.tree.salt_seed) if latest else None
+                await self._sign_checkpoint(previous, view, hashed)
 
     async def _hash_entries(self, latest: LatestCheckpoint | None, view: LedgerView) -> _HashedEntries:
         """Continue from this server's digests or those of latest, whichever cover more steps."""
@@ -151,7 +167,7 @@ class CheckpointSigner:
         return hashed
 
     async def _sign_checkpoint(
-        self, previous: SignedCheckpoint | None, view: LedgerView, hashed: _HashedEntries
+        self, previous: AuditedCheckpoint | None, view: LedgerView, hashed: _HashedEntries
     ) -> None:
         balances = await self._ledger.replicas.get_balances(view.head, view.head.model_version)
         amounts = await self._read_amounts(hashed.generation, view.months)
@@ -161,7 +177,7 @@ class CheckpointSigner:
             service_key=self._public_key,
             generation=hashed.generation,
             restored_step=view.control.restore.step,
-            sequence=previous.body.sequence + 1 if previous else 1,
+            sequence=previous.checkpoint.body.sequence + 1 if previous else 1,
             timestamp=int(time.time()),
             head=view.head,
             control_sequence=view.control.sequence,

@@ -1,12 +1,19 @@
 """guildhall audit: verify an export without a cluster, or follow a running ledger."""
 
+import contextlib
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from guildhall.accounting.audit.exports import AuditReport, audit_export
-from guildhall.cli.connection import API_URL_OPTION, CA_FILE_OPTION, TOKEN_FILE_OPTION, create_client
+from guildhall.cli.connection import (
+    API_URL_OPTION,
+    CA_FILE_OPTION,
+    TOKEN_FILE_OPTION,
+    create_client,
+    read_token,
+)
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.proof import ServiceKeyOption
 from guildhall.client import Client
@@ -47,8 +54,7 @@ def audit_ledger(
     if directory and not (export_file or extends or as_json):
         if not (api_urls and token_file and ca_file):
             raise InvalidInputError("--follow needs --api-url, --token-file and --ca-file")
-        with create_client(api_urls, token_file, ca_file) as client:
-            _follow_ledger(client, directory, weights, service_key)
+        _follow_ledger(api_urls, token_file, ca_file, directory, weights, service_key)
         return
     if export_file is None or directory or weights or service_key:
         raise InvalidInputError(
@@ -67,13 +73,32 @@ def audit_ledger(
         _print_report(report)
 
 
-def _follow_ledger(client: Client, directory: Path, include_weights: bool, service_key: str | None) -> None:
-    if (role := client.get_identity().role) != "auditor":
-        raise InvalidInputError(f"only an auditor's token can cosign; this one has {role=}")
-    with lock_data_directory(directory):
+def _follow_ledger(
+    api_urls: list[str],
+    token_file: Path,
+    ca_file: Path,
+    directory: Path,
+    include_weights: bool,
+    service_key: str | None,
+) -> None:
+    token = read_token(token_file)
+    with contextlib.ExitStack() as stack:
+
+        def open_client() -> Client:
+            return stack.enter_context(create_client(api_urls, token_file, ca_file))
+
+        def renew_client() -> Client | None:
+            nonlocal token
+            refused_token, token = token, read_token(token_file)
+            return None if token == refused_token else open_client()
+
+        client = open_client()
+        if (role := client.get_identity().role) != "auditor":
+            raise InvalidInputError(f"only an auditor's token can cosign; this one has {role=}")
+        stack.enter_context(lock_data_directory(directory))
         auditor = CheckpointAuditor(client, directory, include_weights, service_key)
         typer.echo(f"Give members this key for `guildhall proof verify --auditor-key`: {auditor.public_key}")
-        for line in auditor.follow_checkpoints():
+        for line in auditor.follow_checkpoints(renew_client):
             typer.echo(line)
 
 

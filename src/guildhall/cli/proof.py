@@ -12,10 +12,10 @@ from guildhall.cli.options import JsonOption
 from guildhall.client import Client
 from guildhall.config import AgentConfig, load_config
 from guildhall.errors import ConflictError, GuildhallError
-from guildhall.proofs.files import ProofFile, read_document
+from guildhall.proofs.files import ProofFile, read_signed_file
 from guildhall.proofs.signatures import Hex32
 from guildhall.proofs.verification.member import DEFAULT_TIMEOUT_SECONDS, VerificationOptions, verify_member
-from guildhall.proofs.verification.offline import check_proof_file
+from guildhall.proofs.verification.offline import check_auditor_evidence, check_proof_file
 
 app = typer.Typer(
     add_completion=False, no_args_is_help=True, help="Verify your data against the signed checkpoints."
@@ -85,7 +85,9 @@ def show_proof(
     as_json: JsonOption = False,
 ) -> None:
     """Check a file's signatures without a cluster, and print what they prove."""
-    report_checks(check_proof_file(read_document(file, ProofFile)), as_json)
+    content = read_signed_file(file)
+    checks = check_proof_file(content) if isinstance(content, ProofFile) else check_auditor_evidence(content)
+    report_checks(checks, as_json)
 
 
 def add_proof(

@@ -508,8 +508,18 @@ class Client:
     def get_latest_checkpoint(self) -> AuditedCheckpoint:
         return self._call("GET", "/signed-checkpoints/latest", AuditedCheckpoint)
 
+    def list_checkpoints(self, start_sequence: int = 0) -> list[AuditedCheckpoint]:
+        """Return the retained signed checkpoints from start_sequence on. The last one is the latest."""
+        return self._call(
+            "GET", "/signed-checkpoints", list[AuditedCheckpoint], start_sequence=start_sequence
+        )
+
+    def get_cosigned_checkpoint(self, sequence: int) -> SignedCheckpoint:
+        """Raises ConflictError if the service no longer retains the signed checkpoint."""
+        return self._call("GET", f"/signed-checkpoints/{sequence}/cosignatures", SignedCheckpoint)
+
     def cosign_checkpoint(self, sequence: int, cosignature: Signature) -> Signature:
-        """Raises ConflictError unless sequence is that of the latest signed checkpoint."""
+        """Raises ConflictError if the service no longer retains the signed checkpoint."""
         return self._call("PUT", f"/signed-checkpoints/{sequence}/cosignature", Signature, cosignature)
 
     # After a restore from a backup

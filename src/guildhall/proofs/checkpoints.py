@@ -66,7 +66,7 @@ class SignedCheckpoint(Struct, frozen=True):
 
 
 class AuditedCheckpoint(Struct, frozen=True):
-    """The latest signed checkpoint, and the secret from which the salts of its leaves derive."""
+    """A signed checkpoint, and the secret from which the salts of its leaves derive."""
 
     checkpoint: SignedCheckpoint
     salt_seed: Hex32

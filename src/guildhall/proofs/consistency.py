@@ -23,9 +23,9 @@ def describe_checkpoint_losses(earlier: CheckpointBody, later: CheckpointBody) -
             yield f"first_step has changed from {earlier.first_step} to {later.first_step}"
         if later.member_count < earlier.member_count:
             yield f"member_count has fallen from {earlier.member_count} to {later.member_count}"
-    if later.head.model_version < earlier.head.model_version:
-        yield f"the steps from {later.head.model_version} to {earlier.head.model_version - 1} were lost"
-    if later.head.model_version == earlier.head.model_version and later.head != earlier.head:
+    if (step := _find_first_lost_step(earlier, later)) is not None:
+        yield f"the steps from {step} to {earlier.head.model_version - 1} were lost"
+    elif later.head.model_version == earlier.head.model_version and later.head != earlier.head:
         yield _describe_fork(earlier)
     if later.control_sequence < earlier.control_sequence:
         yield f"the changes from number {later.control_sequence + 1} to {earlier.control_sequence} were lost"
@@ -42,7 +42,8 @@ def describe_losses(earlier: Proof, later: Proof) -> Iterator[str]:
     yield from describe_checkpoint_losses(old_body, new_body)
     assert later.attestation
     is_longer = new_body.head.model_version > old_body.head.model_version
-    if is_longer and later.attestation.body.hash != old_body.head.hash:
+    is_forked = is_longer and later.attestation.body.hash != old_body.head.hash
+    if is_forked and _find_first_lost_step(old_body, new_body) is None:
         yield _describe_fork(old_body)
     has_same_steps = (new_body.head, new_body.first_step) == (old_body.head, old_body.first_step)
     if has_same_steps and new.entries_sha256 != old.entries_sha256:
@@ -71,6 +72,14 @@ def has_attestation(earlier: Proof, later: Proof) -> bool:
 
 def get_month_facts(body: CheckpointBody) -> TreasuryFacts:
     return TreasuryFacts(body.months, body.head.model_version, {}, {})
+
+
+def _find_first_lost_step(earlier: CheckpointBody, later: CheckpointBody) -> int | None:
+    """The steps that follow a restore replace those of earlier, so later's head does not show the loss."""
+    step = later.head.model_version
+    if later.restored_step is not None and is_restore(earlier, later):
+        step = min(step, later.restored_step)
+    return step if step < earlier.head.model_version else None
 
 
 def _describe_fork(earlier: CheckpointBody) -> str:

@@ -10,7 +10,7 @@ from msgspec import Meta, Struct
 from guildhall.accounting.profiles import Rules
 from guildhall.errors import InvalidInputError
 from guildhall.formats.versions import SIGNED_CHECKPOINT_FORMAT
-from guildhall.proofs.checkpoints import Proof
+from guildhall.proofs.checkpoints import Proof, SignedCheckpoint
 from guildhall.system.durable_files import write_file_atomically
 
 T = TypeVar("T")
@@ -39,13 +39,35 @@ class ProofFile(Document, frozen=True, kw_only=True):
     amount_cents: int | None = None
 
 
+class AuditorEvidence(Document, frozen=True, kw_only=True):
+    checkpoint: SignedCheckpoint
+    earlier_checkpoint: SignedCheckpoint | None = None
+    # The auditor's own words, which are not signed.
+    finding: str
+
+
+class _FileKind(Document, frozen=True, kw_only=True):
+    # Only an AuditorEvidence has it.
+    finding: str | None = None
+
+
+def read_signed_file(path: Path) -> ProofFile | AuditorEvidence:
+    if _decode_document(path, _FileKind, ProofFile.__name__).finding is None:
+        return read_document(path, ProofFile)
+    return read_document(path, AuditorEvidence)
+
+
 def read_document(path: Path, document_type: type[T]) -> T:
+    return _decode_document(path, document_type, document_type.__name__)
+
+
+def _decode_document(path: Path, document_type: type[T], name: str) -> T:
     try:
         text = path.read_text("utf-8-sig")
         SIGNED_CHECKPOINT_FORMAT.check_version(msgspec.json.decode(text, type=Document).format_version, path)
         return msgspec.json.decode(text, type=document_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise InvalidInputError(f"{path} is not a valid {document_type.__name__}: {error}") from error
+        raise InvalidInputError(f"{path} is not a valid {name}: {error}") from error
 
 
 def write_document(path: Path, document: Document) -> None:

@@ -2,6 +2,7 @@
 
 A file is a header line and rows of VISIT_DTYPE. It has no gaps, because a process starts a new file whenever
 it may have missed a row. Rows are not synchronized to the disk, so a power loss can remove the last ones.
+An empty last file tells a reader that rows may be missing after the previous one.
 """
 
 import contextlib
@@ -22,7 +23,7 @@ from numpy.typing import NDArray
 
 from guildhall.errors import InvalidInputError
 from guildhall.formats.versions import VISIT_LOG_FORMAT
-from guildhall.system.durable_files import create_directory, open_private_descriptor
+from guildhall.system.durable_files import PRIVATE_FILE_MODE, create_directory, open_private_descriptor
 
 MAX_FILE_BYTES = 16 << 20
 # The oldest files are deleted beyond this, which is about 7 million updates.
@@ -31,6 +32,8 @@ RETRY_INTERVAL_SECONDS = 60.0
 # The value of totals_hash and gains_hash on a node that leaves its rules to the worker.
 NO_HASH = 0
 
+# An empty file that exists before any row is written. Renaming it needs neither an inode nor a data block.
+_SPARE_FILE = "spare"
 _HEADER = b"guildhall visit log %d\n" % VISIT_LOG_FORMAT.version
 _ROW = struct.Struct("<qIqHBQQ")
 
@@ -61,6 +64,8 @@ class VisitLog:
         self._file: io.FileIO | None = None
         self._byte_count = 0
         self._retry_time = -math.inf
+        # The directory can come from a power loss or from an old disk.
+        self._mark_gap()
 
     def append_visit(self, visit: LoggedVisit) -> None:
         """Raises InvalidInputError for a value that no entry can have."""
@@ -80,12 +85,8 @@ class VisitLog:
         except OSError as error:
             logger.warning("cannot write the visit log in %s: %s", self._directory, error)
             self._retry_time = time.monotonic() + RETRY_INTERVAL_SECONDS
-            has_rows = self._byte_count > 0
             self.close()
-            if has_rows:
-                # An empty last file tells a reader that rows are missing. It needs no data block.
-                with contextlib.suppress(OSError):
-                    self._create_file().close()
+            self._mark_gap()
 
     def close(self) -> None:
         if self._file:
@@ -93,15 +94,28 @@ class VisitLog:
                 self._file.close()
         self._file, self._byte_count = None, 0
 
+    def _mark_gap(self) -> None:
+        with contextlib.suppress(OSError):
+            self._ensure_empty_file()
+
     def _create_file(self) -> io.FileIO:
+        path = self._ensure_empty_file()
+        (self._directory / _SPARE_FILE).touch(PRIVATE_FILE_MODE)
+        return io.FileIO(path, "a", opener=open_private_descriptor)
+
+    def _ensure_empty_file(self) -> Path:
+        """Return the last file, after adding one unless it is empty."""
         create_directory(self._directory, 0o700)
         paths, byte_count = list_log_files(self._directory), MAX_FILE_BYTES
+        if paths and paths[-1].stat().st_size == 0:
+            return paths[-1]
         for path in reversed(paths):
             byte_count += path.stat().st_size
             if byte_count > MAX_LOG_BYTES:
                 path.unlink()
-        number = int(paths[-1].name) + 1 if paths else 0
-        return io.FileIO(self._directory / f"{number:08}", "x", opener=open_private_descriptor)
+        spare_path = self._directory / _SPARE_FILE
+        spare_path.touch(PRIVATE_FILE_MODE)
+        return spare_path.rename(self._directory / f"{int(paths[-1].name) + 1 if paths else 0:08}")
 
 
 def get_log_directory(data_directory: Path, node_id: str) -> Path:

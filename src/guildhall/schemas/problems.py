@@ -9,6 +9,11 @@ HEALTH_PATH = "/healthz"
 PROBLEM_MEDIA_TYPE = "application/problem+json"
 # A download that fails after its status was sent sends this and a Problem before it closes the connection.
 STREAM_PROBLEM_PREFIX = b"\nGuildhall-Problem: "
+# The message of the only AuthenticationError that can end without another token.
+SUSPENDED_TOKEN_MESSAGE = (
+    "the token is suspended, because the ledger was restored from a backup; the operator must "
+    "review it, beginning with `guildhall restore token`"
+)
 
 
 class AuthenticationError(errors.PermissionDeniedError):

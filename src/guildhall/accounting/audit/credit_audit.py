@@ -36,6 +36,8 @@ class CreditAuditor:
         # What verify_totals could not verify.
         self.unverified: list[str] = []
         self._header = header
+        # Those of the previous export. The caller verifies that their months still have the same steps.
+        self._recomputed_settlements: dict[str, Settlement] = {}
         self._step_count = 0
         self._totals = Boundary.create_empty()
         self._start_steps = {month.start_step for month in header.months}
@@ -43,6 +45,7 @@ class CreditAuditor:
 
     def continue_export(self, header: HeaderFrame) -> None:
         """Expect the steps from the last header's head to that of header, and all settlements again."""
+        self._recomputed_settlements = self.settlements
         self._header, self.settlements, self.payouts = header, {}, {}
         self._start_steps = {month.start_step for month in header.months}
         if self._step_count in self._start_steps:
@@ -111,6 +114,9 @@ class CreditAuditor:
             raise IntegrityError(f"month={settlement.month} has a settlement but is not settled")
         if month.month in self.settlements:
             raise IntegrityError(f"month={month.month} has a second settlement")
+        if self._recomputed_settlements.get(month.month) == settlement:
+            self.settlements[month.month] = settlement
+            return
         _verify_adjustments(settlement)
         # A credit export has no events. In a whole export, PayAuditor verifies the terms of the pay rules.
         expected = settle_totals(

@@ -30,12 +30,27 @@ async def get_latest_checkpoint(context: RequestContext) -> AuditedCheckpoint:
     return AuditedCheckpoint(latest.checkpoint, latest.tree.salt_seed)
 
 
+@group.add_operation(
+    "GET", "/v1/signed-checkpoints", ("operator", "auditor"), base_cost_seconds=ETCD_SCAN_COST_SECONDS
+)
+async def list_checkpoints(context: RequestContext, start_sequence: UrlNumber = 0) -> list[AuditedCheckpoint]:
+    """Return the latest signed checkpoint and up to 32 before it, from start_sequence on, oldest first."""
+    return await context.services.signer.list_checkpoints(context.view, start_sequence)
+
+
+@group.add_operation("GET", "/v1/signed-checkpoints/{sequence}/cosignatures", READERS)
+async def get_cosigned_checkpoint(context: RequestContext, sequence: UrlNumber) -> SignedCheckpoint:
+    """Return a signed checkpoint with its cosignatures so far; 409 if it is no longer retained."""
+    checkpoints = await context.services.signer.list_checkpoints(context.view, sequence, sequence + 1)
+    if not checkpoints:
+        raise ConflictError(f"the service does not retain a signed checkpoint with {sequence=}")
+    return checkpoints[0].checkpoint
+
+
 @group.add_operation("PUT", "/v1/signed-checkpoints/{sequence}/cosignature", ("auditor",))
 async def cosign_checkpoint(context: RequestContext, sequence: UrlNumber, body: Signature) -> Signature:
-    """Publish the caller's signature of the checkpoint's body. Idempotent; 409 unless it is the latest."""
-    checkpoint = (await context.services.signer.read_latest(context.view)).checkpoint
-    if sequence != checkpoint.body.sequence:
-        raise ConflictError(f"the latest signed checkpoint is {checkpoint.body.sequence}, not {sequence}")
+    """Publish the caller's signature of the checkpoint's body. Idempotent; 409 unless it is retained."""
+    checkpoint = await get_cosigned_checkpoint(context, sequence)
     if not body.is_valid_for(checkpoint.body):
         raise InvalidInputError(f"value is not public_key's signature of signed checkpoint {sequence}")
     store = GuardedStore(context.ledger.store, context.guard)

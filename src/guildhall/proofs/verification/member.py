@@ -1,5 +1,6 @@
 """Verifies what the service shows one member against a signed checkpoint and against the earlier ones."""
 
+import contextlib
 import functools
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -12,7 +13,13 @@ from guildhall.accounting.control.member_keys import verify_signatures
 from guildhall.accounting.profiles import Rules, describe_rules, list_relaxed_rules
 from guildhall.client import Client
 from guildhall.config import AgentConfig
-from guildhall.errors import IntegrityError, InvalidInputError, NotFoundError, PermissionDeniedError
+from guildhall.errors import (
+    ConflictError,
+    IntegrityError,
+    InvalidInputError,
+    NotFoundError,
+    PermissionDeniedError,
+)
 from guildhall.ledger.data_directory import lock_data_directory
 from guildhall.member.checks import Check, create_check
 from guildhall.proofs.checkpoints import Proof
@@ -35,7 +42,7 @@ from guildhall.proofs.verification.entries import (
     read_first_prefix,
 )
 from guildhall.proofs.verification.node_logs import NodeLogCheck
-from guildhall.proofs.verification.offline import check_extension, check_inclusion
+from guildhall.proofs.verification.offline import check_extension, check_inclusion, check_receipt
 from guildhall.proofs.verification.statements import StatementCheck, read_statement
 from guildhall.proofs.visit_log import get_log_directory
 
@@ -94,8 +101,9 @@ class _Verification:
         # By file.
         self._earlier_proofs = {path: state.proof} if state.proof else {}
         statement_proofs = [path.with_suffix(PROOF_SUFFIX) for path in options.statement_files]
-        for path in (*options.proof_files, *filter(Path.exists, statement_proofs)):
-            self._earlier_proofs[path] = read_document(path, ProofFile).proof
+        paths = *options.proof_files, *filter(Path.exists, statement_proofs)
+        self._proof_files = {path: read_document(path, ProofFile) for path in paths}
+        self._earlier_proofs |= {path: file.proof for path, file in self._proof_files.items()}
         for path, proof in self._earlier_proofs.items():
             if proof.leaf.member_id != member_id:
                 raise InvalidInputError(f"{path} belongs to {proof.leaf.member_id!r}, not to {member_id=}")
@@ -123,20 +131,44 @@ class _Verification:
         ]
         if _has_failed(leaf_checks):
             leaf_checks += self._save_evidence(proof, None, leaf_checks)
-        return checks + leaf_checks
+        # A receipt that differs from its own proof is no evidence against the service.
+        receipt_checks = [
+            replace(check, name=f"receipt {path.name}")
+            for path, file in self._proof_files.items()
+            for check in check_receipt(file)
+        ]
+        return checks + receipt_checks + leaf_checks
 
     def _fetch_proofs(self) -> list[Proof]:
-        """Return a proof with the attestation for each earlier proof, or one without any."""
+        """Return a proof with the attestation for each earlier proof, or one without any.
+
+        Others can replace each checkpoint before the auditor has cosigned it, so this also polls the first.
+        """
         self._client.sign_checkpoint()
         deadline = time.monotonic() + self._options.timeout_seconds
         bodies = [proof.checkpoint.body for proof in self._earlier_proofs.values()]
+        first_proofs = None
         while True:
             proofs = [self._client.get_proof(self._member_id, body) for body in bodies]
             proofs = proofs or [self._client.get_proof(self._member_id)]
-            is_complete = _is_one_checkpoint(proofs) and self._check_cosignature(proofs[0]).status != "failed"
-            if is_complete or time.monotonic() >= deadline:
-                return proofs
+            if first_proofs and first_proofs[0].checkpoint.body != proofs[0].checkpoint.body:
+                first_proofs = self._update_cosignatures(first_proofs)
+            if _is_one_checkpoint(proofs):
+                first_proofs = first_proofs or proofs
+            for candidate in filter(None, (proofs, first_proofs)):
+                if _is_one_checkpoint(candidate) and self._check_cosignature(candidate[0]).status != "failed":
+                    return candidate
+            if time.monotonic() >= deadline:
+                return first_proofs or proofs
             time.sleep(POLL_INTERVAL_SECONDS)
+
+    def _update_cosignatures(self, proofs: list[Proof]) -> list[Proof] | None:
+        """Return None if the service no longer retains the checkpoint of proofs."""
+        body = proofs[0].checkpoint.body
+        with contextlib.suppress(ConflictError):
+            if (checkpoint := self._client.get_cosigned_checkpoint(body.sequence)).body == body:
+                return [replace(proof, checkpoint=checkpoint) for proof in proofs]
+        return None
 
     def _check_signatures(self, proofs: Sequence[Proof]) -> Iterator[Check]:
         proof = proofs[0]

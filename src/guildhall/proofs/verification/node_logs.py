@@ -1,5 +1,7 @@
 """Compares a member's applied entries with the updates that one of its nodes has sent."""
 
+import os
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -26,7 +28,7 @@ class NodeLogCheck:
 
     Between two files, the node may have lost rows with its disk or in a power loss, so an entry without a row
     is only unconfirmed there. Within a file and after the last one, it is a violation, unless the last file
-    is empty, which follows a failed write.
+    is empty, which follows a start of the agent or a failed write, or unless no process could add one.
     """
 
     def __init__(
@@ -39,11 +41,12 @@ class NodeLogCheck:
         self._complete_ranges: list[tuple[float, float]] = []
         rows = np.zeros(0, VISIT_DTYPE)
         tables = [rows]
-        for rows in map(read_log_file, list_log_files(log_directory)):
+        paths = list_log_files(log_directory)
+        for rows in map(read_log_file, paths):
             if len(rows):
                 self._complete_ranges.append((int(rows["step"].min()), int(rows["step"].max())))
                 tables.append(rows[rows["step"] >= start_step])
-        if len(rows):
+        if len(rows) and not _may_lack_last_rows(paths[-1]):
             self._complete_ranges.append((self._complete_ranges[-1][1], np.inf))
         rows = np.concatenate(tables)
         self._rows = rows[rows["step"].argsort()]
@@ -87,6 +90,12 @@ class NodeLogCheck:
         start, end = self._steps.searchsorted([entry.step, entry.step + 1])
         paths = [(each.node_index, each.sample_start, each.sample_count, each.attempt) for each in entry.path]
         return [LoggedVisit(*row) for row in self._rows[start:end].tolist() if row[1:5] in paths]
+
+
+def _may_lack_last_rows(path: Path) -> bool:
+    """Return whether the machine has restarted since the last write, or the file system refuses writes."""
+    boot_time = time.time() - time.monotonic()
+    return path.stat().st_mtime < boot_time or bool(os.statvfs(path).f_flag & os.ST_RDONLY)
 
 
 def _find_violation(
