@@ -10,12 +10,10 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from guildhall.accounting.manifest import ModelSpec, Task
-from guildhall.accounting.records import compute_sha256
 from guildhall.backends.selection import get_backend
 from guildhall.cli.model import app
 from guildhall.data.examples import Example, encode_examples
 from guildhall.errors import InvalidInputError
-from guildhall.formats.weights import encode_weights
 from guildhall.learning.traversal import run_visit
 from guildhall.models.export import write_model_export
 from guildhall.models.factory import build_model, build_new_model
@@ -23,6 +21,7 @@ from guildhall.models.options import complete_options
 from guildhall.models.prediction import Predictor
 from guildhall.testing.checks.reference_model import ReferenceModel
 from tests.support.centralized import compute_relative_error
+from tests.support.exports import export_model
 from tests.support.models import create_initial_export
 from tests.support.pretrained import require_pretrained_model, write_random_encoder
 from tests.support.task_kinds import TASKS
@@ -41,23 +40,6 @@ def write_model(directory, model_type, class_name, tasks, options=None, **settin
     tokenizer = transformers.BertTokenizer({word: index for index, word in enumerate(WORDS)})
     tokenizer.backend_tokenizer.save(str(directory / "tokenizer.json"))
     return complete_options(replace(spec, tasks=tuple(tasks), options=options or {}))
-
-
-def export_model(directory, spec):
-    """The initial adapters would have no effect."""
-    model = build_model(spec)
-    shapes = model.parameter_shapes.items()
-    deviations = np.concatenate(
-        [
-            np.full(np.prod(shape), (2 if "trunk" in name else 0.4) * shape[-1] ** -0.5)
-            for name, shape in shapes
-        ]
-    )
-    vector = model.initial_weights + np.random.default_rng(0).normal(0, deviations)
-    weights = encode_weights(vector.astype(np.float32), model.parameter_shapes)
-    metadata = replace(create_initial_export(spec)[0], weights_sha256=compute_sha256(weights))
-    write_model_export(directory, metadata, weights)
-    return directory
 
 
 @pytest.fixture(scope="module")
@@ -131,7 +113,8 @@ def test_sentence_transformers_keeps_the_checkpoints_pooling_and_embeds_the_same
     spec = complete_options(spec)
     export = export_model(tmp_path / "export", spec)
 
-    embeddings = sentence_transformers.SentenceTransformer(str(export / "task-memory")).encode([TEXT, "a"])
+    model = sentence_transformers.SentenceTransformer(str(export / "task-memory"), trust_remote_code=True)
+    embeddings = model.encode([TEXT, "a"])
 
     assert spec.options.get("embedding_pooling", "mean") == pooling
     expected = [predict(export, "memory", text)["embedding"] for text in (TEXT, "a")]
@@ -160,7 +143,8 @@ def test_masked_language_model_fills_the_same_tokens(tmp_path, caplog, export, h
         assert all(128 not in shape for shape in build_model(spec).parameter_shapes.values())
         assert "cls.predictions" not in caplog.text
 
-    rows = transformers.pipeline("fill-mask", str(export / "task-archive"))("a b [MASK] d")
+    fill = transformers.pipeline("fill-mask", str(export / "task-archive"), trust_remote_code=True)
+    rows = fill("a b [MASK] d")
 
     (expected,) = predict(export, "archive", "a b [MASK] d")["candidates"]
     assert {row["token"]: row["score"] for row in rows} == pytest.approx(

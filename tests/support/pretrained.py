@@ -32,13 +32,14 @@ def write_random_encoder(directory, model_type, class_name="AutoModel", **settin
     import transformers
 
     dimensions = {
+        "vocab_size": 128,
         "hidden_size": 16,
         "intermediate_size": 16,
         "num_hidden_layers": 4,
         "num_attention_heads": 2,
     }
     config = transformers.AutoConfig.for_model(
-        model_type, vocab_size=128, max_position_embeddings=34, pad_token_id=1, **dimensions | settings
+        model_type, max_position_embeddings=34, pad_token_id=1, **dimensions | settings
     )
     getattr(transformers, class_name).from_config(config).save_pretrained(directory)
     vocabulary = {chr(index): index for index in range(1, config.vocab_size)} | {"[MASK]": 0}

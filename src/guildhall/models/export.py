@@ -1,5 +1,6 @@
 """A committed model version as a directory that can be used without the cluster."""
 
+import shutil
 import tempfile
 from pathlib import Path
 
@@ -49,6 +50,9 @@ def _write_files(directory: Path, metadata: ExportMetadata, weights: bytes) -> N
         from guildhall.models.transformers_export import write_transformers_files
 
         write_transformers_files(directory, model, decode_weights(weights))
+        # The safetensors library ignores the umask.
+        for path in directory.rglob("*.safetensors"):
+            shutil.copymode(directory / METADATA_FILE_NAME, path)
 
 
 def read_model_export(directory: Path) -> tuple[ExportMetadata, Vector]:

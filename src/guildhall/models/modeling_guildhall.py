@@ -7,7 +7,7 @@ from typing import Any, ClassVar
 
 import torch
 from torch import Tensor, nn
-from transformers import AutoConfig, AutoModel, PreTrainedConfig, PreTrainedModel
+from transformers import AutoConfig, AutoModel, PretrainedConfig, PreTrainedModel
 from transformers.loss.loss_utils import ForSequenceClassificationLoss, ForTokenClassification
 from transformers.modeling_outputs import SequenceClassifierOutput, TokenClassifierOutput
 from transformers.utils import can_return_tuple
@@ -59,7 +59,7 @@ def compare_texts(states: Tensor, is_separator: Tensor, mask: Tensor) -> Tensor:
     return 3 * ((first - second).square() + 0.01).sqrt() - 1.5
 
 
-class GuildhallConfig(PreTrainedConfig):  # type: ignore[misc]
+class GuildhallConfig(PretrainedConfig):  # type: ignore[misc]
     model_type = "guildhall"
     # Transformers passes dtype and attn_implementation on to these.
     sub_configs: ClassVar = {"encoder_config": AutoConfig}
@@ -70,6 +70,7 @@ class GuildhallConfig(PreTrainedConfig):  # type: ignore[misc]
         trunk_width: int = 0,
         tasks: list[dict[str, Any]] | None = None,
         task_name: str | None = None,
+        sequence_length: int | None = None,
         **kwargs: Any,
     ) -> None:
         """tasks has each task's name and labels, in the order of the trunk's logits, and any kind."""
@@ -77,9 +78,10 @@ class GuildhallConfig(PreTrainedConfig):  # type: ignore[misc]
         self.trunk_width = trunk_width
         self.tasks = tasks or []
         self.task_name = task_name
+        self.sequence_length = sequence_length
         super().__init__(**kwargs)
 
-    def get_text_config(self, *_args: Any, **_kwargs: Any) -> PreTrainedConfig:
+    def get_text_config(self, *_args: Any, **_kwargs: Any) -> PretrainedConfig:
         return self.encoder_config or self
 
 
@@ -91,6 +93,18 @@ class GuildhallPreTrainedModel(PreTrainedModel):  # type: ignore[misc]
     # The encoder refuses an attention implementation that it lacks.
     _supports_sdpa = _supports_flash_attn = True
 
+    def check_length(self, input_ids: Tensor | None, attention_mask: Tensor | None) -> None:
+        if input_ids is None or (sequence_length := self.config.sequence_length) is None:
+            return
+        if input_ids.shape[1] > sequence_length and (
+            attention_mask is None or attention_mask.sum(1).max() > sequence_length
+        ):
+            raise ValueError(
+                f"an input has more tokens than the trained {sequence_length=}; pass the export's directory "
+                "and trust_remote_code=True to transformers.pipeline, which then divides long texts, or load "
+                "the model with sequence_length=None to read them undivided"
+            )
+
     def get_input_embeddings(self) -> Any:
         return self.encoder.get_input_embeddings()
 
@@ -101,8 +115,10 @@ class GuildhallPreTrainedModel(PreTrainedModel):  # type: ignore[misc]
 class GuildhallForSequenceClassification(GuildhallPreTrainedModel):
     """Returns the logits of the task config.task_name, which may be None if the model has one task."""
 
-    def __init__(self, config: GuildhallConfig) -> None:
+    def __init__(self, config: GuildhallConfig, task_name: str | None = None) -> None:
+        """transformers.pipeline passes model_kwargs here too."""
         super().__init__(config)
+        config.task_name = task_name or config.task_name
         names = [task["name"] for task in config.tasks]
         task_name = names[0] if config.task_name is None and len(names) == 1 else config.task_name
         if task_name not in names:
@@ -111,7 +127,7 @@ class GuildhallForSequenceClassification(GuildhallPreTrainedModel):
         self._logit_indexes = [index for index, name in enumerate(logit_tasks) if name == task_name]
         task = config.tasks[names.index(task_name)]
         labels, self._score_range = task["labels"], task.get("score_range")
-        self._reads_pairs = task.get("reads_pairs", False)
+        self.reads_pairs = task.get("reads_pairs", False)
         # A pipeline chooses its activation function by this.
         config.problem_type = PROBLEM_TYPES.get(task.get("kind", ""))
         config.id2label = dict(enumerate(labels))
@@ -120,7 +136,7 @@ class GuildhallForSequenceClassification(GuildhallPreTrainedModel):
         self.encoder.pooler = None
         # PEFT trains and saves a module of this name beside its adapters.
         self.classifier = create_trunk(self.encoder.config.hidden_size, config.trunk_width, len(logit_tasks))
-        if self._reads_pairs:
+        if self.reads_pairs:
             self.classifier[0] = PassthroughNorm(self.encoder.config.hidden_size)
         self.post_init()
 
@@ -134,6 +150,8 @@ class GuildhallForSequenceClassification(GuildhallPreTrainedModel):
         **encoder_arguments: Any,
     ) -> SequenceClassifierOutput:
         """labels and the loss are those of a stock classifier with config.problem_type."""
+        if labels is None and not self.training:
+            self.check_length(input_ids, attention_mask)
         # Trainer drops the columns that the signature does not name, and not every encoder takes this one.
         if token_type_ids is not None:
             encoder_arguments["token_type_ids"] = token_type_ids
@@ -144,7 +162,7 @@ class GuildhallForSequenceClassification(GuildhallPreTrainedModel):
         mask = (
             states.new_ones(states.shape[:2]) if attention_mask is None else attention_mask.to(states.dtype)
         )
-        if self._reads_pairs:
+        if self.reads_pairs:
             if input_ids is None:
                 raise ValueError("a task for pairs needs input_ids, in which it finds the second text")
             differences = compare_texts(states, input_ids == self.config.separator_token, mask)
@@ -183,6 +201,8 @@ class GuildhallForTokenClassification(GuildhallPreTrainedModel):
         labels: Tensor | None = None,
         **encoder_arguments: Any,
     ) -> TokenClassifierOutput:
+        if labels is None and not self.training:
+            self.check_length(input_ids, attention_mask)
         outputs = self.encoder(
             input_ids=input_ids, attention_mask=attention_mask, return_dict=True, **encoder_arguments
         )

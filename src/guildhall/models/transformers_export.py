@@ -1,6 +1,8 @@
 """The files with which transformers and PEFT load a model of the huggingface factory."""
 
 import copy
+import functools
+import shutil
 import urllib.parse
 from pathlib import Path
 from typing import Any, cast
@@ -13,14 +15,14 @@ import transformers
 from torch import nn
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.data.huggingface import parse_definition, read_definition
 from guildhall.data.kinds import list_kinds
 from guildhall.data.kinds.base import TaskKind
 from guildhall.data.kinds.text_pairs import find_separator
-from guildhall.data.masking import get_mask_token
 from guildhall.data.pretrained_inputs import MODULES_FILE_NAME, POOLING_FLAGS, get_pooling
 from guildhall.formats.weights import Vector
+from guildhall.models import export_settings
 from guildhall.models.checkpoint import load_checkpoint
+from guildhall.models.export_settings import update_config
 from guildhall.models.flat import FlatModel
 from guildhall.models.huggingface import LoraOptions, PretrainedEncoder, create_adapter_config
 from guildhall.models.language_head import LanguageHead
@@ -30,7 +32,7 @@ from guildhall.models.modeling_guildhall import (
     GuildhallForTokenClassification,
     create_trunk,
 )
-from guildhall.models.options import parse_options, uses_masks
+from guildhall.models.options import parse_options
 from guildhall.models.task_heads import EmbeddingHead, TaskHeads
 
 ADAPTER_DIRECTORY_NAME = "adapter"
@@ -57,7 +59,13 @@ def write_transformers_files(directory: Path, model: FlatModel, weights: Vector)
     adapted.save_pretrained(directory / ADAPTER_DIRECTORY_NAME, save_embedding_layers=False)
 
     encoder = adapted.merge_and_unload()
-    tokenizer = _create_tokenizer(spec, cast(PretrainedEncoder, model.module.encoder))
+    separator_token = cast(PretrainedEncoder, model.module.encoder).separator_token
+    splitter_settings = {"sequence_length": spec.sequence_length, "segment_separator_token": separator_token}
+    write_tokenizer = functools.partial(
+        export_settings.write_tokenizer, spec, encoder.config, separator_token
+    )
+    # Without a tokenizer there, PEFT looks the directory's name up on the hub.
+    write_tokenizer(directory / ADAPTER_DIRECTORY_NAME)
     trunk = copy.deepcopy(model.module.trunk)
     _set_parameters(trunk, "trunk.", tensors)
     kinds = list_kinds(spec)
@@ -72,7 +80,11 @@ def write_transformers_files(directory: Path, model: FlatModel, weights: Vector)
         if spec.has_task_heads:
             exported.config.separator_token = find_separator(spec)
     exported.save_pretrained(directory)
-    tokenizer.save_pretrained(directory)
+    update_config(directory, **splitter_settings)
+    write_tokenizer(directory)
+    if pooled_indexes:
+        task_names = "text-classification", "sentiment-analysis"
+        _add_pipeline(directory, "ClassificationPipeline", "AutoModelForSequenceClassification", *task_names)
     for kind, head in zip(kinds, trunk.heads, strict=True) if isinstance(trunk, TaskHeads) else ():
         task_directory = directory / get_task_directory_name(kind.task.name)
         match kind.head_type:
@@ -80,18 +92,39 @@ def write_transformers_files(directory: Path, model: FlatModel, weights: Vector)
                 continue
             case "token":
                 _create_tagger(kind, encoder, head).save_pretrained(task_directory)
+                task_names = "ner", "token-classification"
+                _add_pipeline(
+                    task_directory, "EntityPipeline", "AutoModelForTokenClassification", *task_names
+                )
             case "embedding":
                 encoder.save_pretrained(task_directory)
                 _write_embedding_modules(task_directory, spec, cast(EmbeddingHead, head))
             case "vocabulary":
                 language_model = cast(Any, checkpoint.language_model)
                 language_model.load_state_dict(cast(LanguageHead, head).model.state_dict(), strict=False)
+                _repair_generation_config(language_model)
                 language_model.save_pretrained(task_directory)
-        tokenizer.save_pretrained(task_directory)
+                if kind.task.kind == "masked-language-model":
+                    _add_pipeline(task_directory, "MaskPipeline", "AutoModelForMaskedLM", "fill-mask")
+        update_config(task_directory, **splitter_settings)
+        # The stock pipeline of a tagger silently drops the text after the tokenizer's limit.
+        write_tokenizer(task_directory, has_length_limit=kind.head_type != "token")
 
 
 def get_task_directory_name(task_name: str) -> str:
     return f"task-{urllib.parse.quote(task_name, safe='')}"
+
+
+def _repair_generation_config(model: Any) -> None:
+    """transformers loads settings that it refuses to save, such as a temperature without do_sample."""
+    if (config := getattr(model, "generation_config", None)) is None:
+        return
+    try:
+        config.validate(strict=True)
+    except ValueError:
+        model.generation_config = transformers.GenerationConfig(
+            bos_token_id=config.bos_token_id, eos_token_id=config.eos_token_id
+        )
 
 
 def _set_parameters(module: torch.nn.Module, prefix: str, tensors: dict[str, torch.Tensor]) -> None:
@@ -166,17 +199,25 @@ def _create_tagger(
 
 
 def _write_embedding_modules(directory: Path, spec: ModelSpec, head: EmbeddingHead) -> None:
-    """Write the layout that all versions of sentence-transformers read, which is not a dependency."""
+    """Write the layout that sentence-transformers 5 and later read, which is not a dependency."""
     width = len(head.gains)
-    paths = {"Transformer": "", "Pooling": "1_Pooling", "Dense": "2_Dense", "Normalize": "3_Normalize"}
+    paths = {
+        "embedding_guildhall.SplittingTransformer": "",
+        "sentence_transformers.models.Pooling": "1_Pooling",
+        "sentence_transformers.models.Dense": "2_Dense",
+        "sentence_transformers.models.Normalize": "3_Normalize",
+        "embedding_guildhall.SampleAverage": "4_SampleAverage",
+    }
+    _copy_source_files(directory, "embedding_guildhall.py")
     documents = {
         MODULES_FILE_NAME: [
-            {"idx": index, "name": str(index), "path": path, "type": f"sentence_transformers.models.{name}"}
+            {"idx": index, "name": str(index), "path": path, "type": name}
             for index, (name, path) in enumerate(paths.items())
         ],
         "sentence_bert_config.json": {"max_seq_length": spec.sequence_length},
         "1_Pooling/config.json": {"word_embedding_dimension": width}
         | {flag: pooling == get_pooling(spec) for flag, pooling in POOLING_FLAGS.items()},
+        "4_SampleAverage/config.json": {},
         "2_Dense/config.json": {
             "in_features": width,
             "out_features": width,
@@ -192,19 +233,13 @@ def _write_embedding_modules(directory: Path, spec: ModelSpec, head: EmbeddingHe
     safetensors.torch.save_file({"linear.weight": gains.diag()}, directory / "2_Dense/model.safetensors")
 
 
-def _create_tokenizer(spec: ModelSpec, encoder: PretrainedEncoder) -> transformers.PreTrainedTokenizerFast:
-    """Use only tokenizer.json, as training does; AutoTokenizer also applies the settings of other files."""
-    tokenizer, config = (
-        parse_definition(read_definition(spec.tokenizer, spec.revision or None)),
-        encoder.backbone.config,
-    )
-    pad_token_id = getattr(config, "eos_token_id", 0) if config.pad_token_id is None else config.pad_token_id
-    type_names = [] if encoder.separator_token is None else ["token_type_ids"]
-    has_mask = spec.has_task_heads and uses_masks(spec)
-    return transformers.PreTrainedTokenizerFast(
-        tokenizer_object=tokenizer,
-        pad_token=tokenizer.id_to_token(pad_token_id),
-        mask_token=tokenizer.id_to_token(get_mask_token(spec)) if has_mask else None,
-        model_max_length=spec.sequence_length,
-        model_input_names=["input_ids", *type_names, "attention_mask"],
-    )
+def _add_pipeline(directory: Path, class_name: str, model_class_name: str, *task_names: str) -> None:
+    """Make transformers.pipeline use class_name, or fail without trust_remote_code."""
+    pipeline = {"impl": f"pipelines_guildhall.{class_name}", "pt": [model_class_name]}
+    update_config(directory, custom_pipelines=dict.fromkeys(task_names, pipeline))
+    _copy_source_files(directory, "pipelines_guildhall.py")
+
+
+def _copy_source_files(directory: Path, file_name: str) -> None:
+    for name in (file_name, "splitting_guildhall.py"):
+        shutil.copyfile(Path(__file__).with_name(name), directory / name)
