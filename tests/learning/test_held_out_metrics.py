@@ -124,3 +124,10 @@ def test_default_metric_compares_probabilities_by_their_likeliest_class():
     kind = get_kind(MIXED_SPEC, 0)
     readout = Readout(None, None, np.arange(3), np.array([[0.8, 0.2], [0.4, 0.6], [0.1, 0.9]]))
     assert kind.sum_predictions(np.eye(2)[[0, 1, 0]], readout, 0.0).tolist() == [2, 3]
+
+
+@pytest.mark.parametrize("count", [1, 3, 7])
+def test_pearson_is_nan_for_constant_scores(count):
+    constant, varying = np.full(count, 0.7), np.arange(count) / 10
+    for arguments in (constant, varying), (varying, constant), (constant, np.full(count, 0.1)):
+        assert np.isnan(metrics.measure_pearson(*arguments))

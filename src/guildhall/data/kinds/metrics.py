@@ -29,6 +29,9 @@ def measure_micro_f1(is_predicted: ArrayLike, is_label: ArrayLike) -> float:
 def measure_pearson(predicted_scores: ArrayLike, scores: ArrayLike) -> float:
     """Return NaN if either is constant."""
     predicted, expected = (_convert_array(each).double() for each in (predicted_scores, scores))
+    # The library takes the rounding error of a mean for variance.
+    if predicted.min() == predicted.max() or expected.min() == expected.max():
+        return float("nan")
     return float(functional.pearson_corrcoef(predicted, expected))
 
 
