@@ -1,6 +1,7 @@
 """Webhooks over a ledger in memory. Requests go only to a receiver that the test has started."""
 
 import asyncio
+import contextlib
 import ipaddress
 import socket
 import ssl
@@ -360,6 +361,60 @@ def test_address_that_is_not_public_is_refused(address, needs_permission):
     else:
         with pytest.raises(InvalidInputError):
             delivery.check_address(ipaddress.ip_address(address), "https", True)
+
+
+@pytest.mark.parametrize(
+    ("address", "is_public"),
+    [
+        *((each, True) for each in ("64:ff9b::c000:9", "2002:c000:9::1")),
+        *((each, False) for each in ("2002:a00:1::1", "2002:7f00:1::", "64:ff9b::e000:1", "fec0::1")),
+    ],
+)
+def test_ipv6_address_is_judged_by_its_embedded_address_and_scope(address, is_public):
+    with contextlib.nullcontext() if is_public else pytest.raises(InvalidInputError):
+        delivery.check_address(ipaddress.ip_address(address), "https", False)
+
+
+@pytest.mark.parametrize(
+    ("target", "expected_target"),
+    [
+        ("/a%3Ab%2f/../%7E?x=%3A%2F%40+%zz&y", None),
+        ("/\u00e9?\u00e9#fragment", "/%C3%A9?%C3%A9"),
+        ("?a", "/?a"),
+    ],
+)
+@run_async
+async def test_request_target_is_that_of_the_url(receiver, target, expected_target):
+    receiver.url = f"http://127.0.0.1:{receiver.server_port}{target}"
+    assert await delivery.deliver_event(create_request(receiver), EVENT) is None
+    assert [path for path, _, _ in receiver.requests] == [expected_target or target]
+
+
+@run_async
+async def test_reply_with_large_headers_confirms_the_event(receiver):
+    receiver.reply_headers = {f"X-{index}": "a" for index in range(200)} | {"X-Policy": "a" * 60_000}
+    assert await delivery.deliver_event(create_request(receiver), EVENT) is None
+    receiver.reply_headers["X-Policy"] *= 2
+    assert "one above 65536 bytes" in await delivery.deliver_event(create_request(receiver), EVENT)
+
+
+@run_async
+async def test_address_that_drops_packets_does_not_block_the_next(receiver, monkeypatch):
+    port = receiver.server_port
+    # Linux drops the connection requests for a listener whose queue is full.
+    with socket.create_server(("127.0.0.2", port), backlog=0), socket.create_connection(("127.0.0.2", port)):
+        results = [(0, 0, 0, "", (address, port)) for address in ("127.0.0.2", "127.0.0.1")]
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: results)
+        receiver.url = f"http://receiver.invalid:{port}/"
+        assert await delivery.deliver_event(create_request(receiver), EVENT) is None
+    assert receiver.list_events() == [EVENT]
+
+
+@pytest.mark.parametrize("template", ["{}\n", "\N{BYTE ORDER MARK}{}\r\n"])
+def test_receiver_accepts_the_content_of_the_secret_file(template):
+    secret, body = create_secret(), msgspec.json.encode(EVENT)
+    headers = sign_request(secret, EVENT.id, int(time.time()), body)
+    assert verify_request(template.format(secret), headers, body) == EVENT
 
 
 def test_public_address_needs_https():

@@ -18,6 +18,7 @@ class Receiver(ThreadingHTTPServer):
         self.url = f"{origin}:{self.server_port}/secret-path?key=1"
         self.secret = create_secret()
         self.status = 204
+        self.reply_headers = {}
         self.is_answering = threading.Event()
         self.is_answering.set()
         self.requests = []
@@ -36,6 +37,8 @@ class _Handler(BaseHTTPRequestHandler):
             self.send_response(self.server.status)
             self.send_header("Location", "/redirected")
             self.send_header("Content-Length", "0")
+            for name, value in self.server.reply_headers.items():
+                self.send_header(name, value)
             self.end_headers()
 
     def log_message(self, *_):

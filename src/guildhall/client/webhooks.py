@@ -23,6 +23,8 @@ def create_secret() -> str:
 
 def decode_secret(secret: str) -> bytes:
     """Return the HMAC key. Raises InvalidInputError, whose message omits secret."""
+    # The secret may be the whole content of its file.
+    secret = secret.removeprefix("\N{BYTE ORDER MARK}").strip()
     try:
         key = base64.b64decode(secret.removeprefix(SECRET_PREFIX), validate=True)
     except ValueError:

@@ -5,11 +5,14 @@ import functools
 import ipaddress
 import socket
 import ssl
+import string
 import time
+import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
 import aiohttp
 import msgspec
+from aiohttp.abc import AbstractResolver, ResolveResult
 from yarl import URL
 
 from guildhall.client.webhooks import sign_request
@@ -18,6 +21,9 @@ from guildhall.schemas.webhooks import WebhookEvent, WebhookRequest, WebhookSett
 
 TIMEOUT_SECONDS = 10.0
 MAX_CONCURRENT_DELIVERIES = 32
+# These limit a reply. aiohttp's defaults refuse a long Content-Security-Policy.
+MAX_HEADER_BYTES, MAX_HEADER_COUNT = 65_536, 256
+NAT64_NETWORK = ipaddress.IPv6Network("64:ff9b::/96")
 
 # A name server that hangs would otherwise occupy the threads that answer requests.
 _resolver_threads = ThreadPoolExecutor(MAX_CONCURRENT_DELIVERIES, "webhook-resolver")
@@ -37,6 +43,12 @@ def parse_url(webhook: WebhookSettings) -> URL:
             "url must have the form https://HOST[:PORT]/PATH, without spaces or a user name; "
             "http needs allow_private_address"
         )
+    # URL would normalize the escapes and dot segments, which a receiver may have signed.
+    parts = urllib.parse.urlsplit(webhook.url)
+    path, query = (urllib.parse.quote(each, string.punctuation) for each in (parts.path, parts.query))
+    url = URL.build(
+        scheme=url.scheme, authority=url.raw_authority, path=path, query_string=query, encoded=True
+    )
     try:
         address = ipaddress.ip_address(url.raw_host or "")
     except ValueError:
@@ -50,12 +62,21 @@ def check_address(
 ) -> None:
     """Raises InvalidInputError. Members choose their host names, and must not reach the service's network."""
     address = getattr(address, "ipv4_mapped", None) or address
+    if isinstance(address, ipaddress.IPv6Address) and (
+        embedded_address := ipaddress.IPv4Address(address.packed[-4:])
+        if address in NAT64_NETWORK
+        else address.sixtofour
+    ):
+        if not embedded_address.is_global:
+            raise InvalidInputError("the host of url has an IPv6 address that embeds a private IPv4 address")
+        address = embedded_address
+    is_public = address.is_global and not getattr(address, "is_site_local", False)
     is_special = address.is_link_local or address.is_multicast or address.is_unspecified
     if is_special or (address.is_reserved and not address.is_loopback):
         raise InvalidInputError("the host of url has a link-local, multicast or reserved address")
-    if not address.is_global and not allow_private_address:
+    if not is_public and not allow_private_address:
         raise InvalidInputError("the host of url has a private address, which needs allow_private_address")
-    if address.is_global and scheme != "https":
+    if is_public and scheme != "https":
         raise InvalidInputError("the host of url has a public address, which needs https")
 
 
@@ -72,6 +93,11 @@ async def deliver_event(webhook: WebhookRequest, event: WebhookEvent) -> str | N
         return "the host of url cannot be resolved"
     except aiohttp.ClientSSLError:
         return "the TLS handshake failed, or the receiver's certificate is not trusted for the host of url"
+    except aiohttp.ClientResponseError:
+        return (
+            f"the reply is not valid HTTP, or has over {MAX_HEADER_COUNT} headers or one above "
+            f"{MAX_HEADER_BYTES} bytes"
+        )
     except Exception as error:
         # No reply of a receiver may stop the server.
         return f"the connection failed with {type(error).__name__}"
@@ -87,22 +113,41 @@ async def _post_event(webhook: WebhookRequest, event: WebhookEvent) -> int:
         check_address(address, url.scheme, webhook.allow_private_address)
     body = msgspec.json.encode(event)
     headers = sign_request(webhook.secret, event.id, int(time.time()), body)
-    headers |= {"Host": url.host_port_subcomponent or "", "Content-Type": "application/json"}
-    is_encrypted = url.scheme == "https"
-    async with aiohttp.ClientSession() as session:
-        while True:
-            # The connection uses a checked address, because a second resolution could return another.
-            request = session.post(
-                url.with_host(str(addresses.pop(0))),
-                data=body,
-                headers=headers,
-                allow_redirects=False,
-                ssl=_get_tls_context() if is_encrypted else True,
-                server_hostname=url.raw_host if is_encrypted else None,
+    connector = aiohttp.TCPConnector(
+        resolver=_CheckedResolver(addresses), ssl=_get_tls_context() if url.scheme == "https" else True
+    )
+    async with (
+        aiohttp.ClientSession(
+            connector=connector,
+            max_line_size=MAX_HEADER_BYTES,
+            max_field_size=MAX_HEADER_BYTES,
+            max_headers=MAX_HEADER_COUNT,
+        ) as session,
+        session.post(
+            url, data=body, headers=headers | {"Content-Type": "application/json"}, allow_redirects=False
+        ) as response,
+    ):
+        return response.status
+
+
+class _CheckedResolver(AbstractResolver):
+    """Returns the checked addresses, because a second resolution could return others. aiohttp races them."""
+
+    def __init__(self, addresses: list[ipaddress.IPv4Address | ipaddress.IPv6Address]) -> None:
+        self._addresses = addresses
+
+    async def resolve(self, host: str, port: int = 0, family: int = socket.AF_UNSPEC) -> list[ResolveResult]:
+        return [
+            ResolveResult(
+                hostname=host,
+                host=str(address),
+                port=port,
+                family=socket.AF_INET if address.version == 4 else socket.AF_INET6,
+                proto=0,
+                flags=socket.AI_NUMERICHOST,
             )
-            try:
-                async with request as response:
-                    return response.status
-            except aiohttp.ClientConnectorError:
-                if not addresses:
-                    raise
+            for address in self._addresses
+        ]
+
+    async def close(self) -> None:
+        pass
