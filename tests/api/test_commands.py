@@ -112,6 +112,19 @@ def test_token_is_revoked_by_its_identifier(run_command, tmp_path):
     assert "revoked" in run_command("balance", "--token-file", token_file, expected_exit_code=1)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the owner of a file")
+def test_renewal_keeps_the_owner_and_mode_of_the_token_file(clients, run_command, tmp_path):
+    (path := tmp_path / "token").write_text(old_token := clients["operator"].issue_token("auditor").token)
+    os.chown(path, 1234, 5678)
+    path.chmod(0o640)
+
+    run_command("token", "renew", "--token-file", path)
+
+    status = path.stat()
+    assert (status.st_uid, status.st_gid, status.st_mode & 0o777) == (1234, 5678, 0o640)
+    assert path.read_text().strip() != old_token
+
+
 def test_repeated_renewal_revokes_the_token_of_the_interrupted_one(clients, run_command, tmp_path):
     def list_hashes():
         return {token.token_sha256 for token in clients["operator"].list_tokens()}

@@ -487,6 +487,30 @@ async def test_ticket_that_this_ledger_cannot_have_issued_is_refused(header, exp
 
 
 @run_async
+async def test_request_that_a_stopping_server_cancels_gets_503():
+    async def receive_body():
+        asyncio.current_task().cancel()
+        await asyncio.Future()
+
+    async def send_message(message):
+        messages.append(message)
+
+    api, messages = await create_api(), []
+    headers = [(b"authorization", f"Bearer {await api.issue_token('operator')}".encode())]
+    scope = {
+        "type": "http",
+        "method": "POST",
+        "path": "/v1/tokens",
+        "query_string": b"",
+        "headers": headers,
+        "client": None,
+    }
+    await asyncio.wait([asyncio.create_task(api.http._transport.app(scope, receive_body, send_message))])
+
+    assert [message.get("status") for message in messages] == [503, None]
+
+
+@run_async
 async def test_deadline_of_an_upload_grows_with_its_size(monkeypatch):
     monkeypatch.setattr("guildhall.api.dispatch.BULK_DEADLINE_SECONDS", 1e-9)
     api = await create_api()

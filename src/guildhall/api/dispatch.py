@@ -69,7 +69,13 @@ class Exchange:
 
     async def answer_request(self, send: Send) -> None:
         with self._admissions:
-            response = await self._create_response()
+            try:
+                response = await self._create_response()
+            except asyncio.CancelledError:
+                # uvicorn would answer with a plain-text 500.
+                response = encode_problem(503, "the server is stopping")
+                await response(self._request.scope, self._request.receive, send)
+                raise
             labels = self._operation.handler.__name__, response.status_code
             REQUEST_SECONDS.labels(*labels).observe(time.monotonic() - self._start_time)
             await response(self._request.scope, self._request.receive, send)

@@ -71,13 +71,17 @@ def stop_processes(
         config = load_config(host.get_config_path(running_names[0]), LedgerConfig)
         asyncio.run(check_replicas_may_stop(config, running_names))
     host.stop(names)
+    if not is_whole_cluster:
+        host.check_no_other_supervisor(names)
     typer.echo("Stopped.")
 
 
 @app.command("restart")
 def restart_processes(directory: DirectoryArgument, names: NamesOption = None) -> None:
     """Restart the running services one at a time, each once the previous one is ready again."""
-    restart_in_turn(Host(directory), names, typer.echo)
+    host = Host(directory)
+    host.check_no_other_supervisor(names)
+    restart_in_turn(host, names, typer.echo)
 
 
 @app.command("status")

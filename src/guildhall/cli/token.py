@@ -24,7 +24,12 @@ from guildhall.client import Client
 from guildhall.config import load_config
 from guildhall.errors import InvalidInputError, NotFoundError
 from guildhall.schemas import TokenInfo
-from guildhall.system.durable_files import PRIVATE_FILE_MODE, open_private_descriptor, write_file_atomically
+from guildhall.system.durable_files import (
+    PRIVATE_FILE_MODE,
+    open_private_descriptor,
+    write_file_atomically,
+    write_file_with_status,
+)
 
 # A token's identifier is this many leading characters of its SHA-256.
 TOKEN_ID_LENGTH = 16
@@ -106,7 +111,7 @@ def renew_token(
     new = client.issue_token(old.role, old.member_id, validity_days)
     try:
         write_file_atomically(replaced_file, "\n".join(replaced_hashes).encode(), PRIVATE_FILE_MODE)
-        write_file_atomically(path, f"{new.token}\n".encode(), PRIVATE_FILE_MODE)
+        write_file_with_status(path, f"{new.token}\n".encode(), path.stat())
     except PermissionError:
         client.revoke_token(new.token_sha256)
         raise

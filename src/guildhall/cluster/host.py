@@ -14,9 +14,14 @@ import psutil
 from msgspec import Struct
 
 from guildhall.cluster.layout import HostLayout, Role
-from guildhall.cluster.processes import kill_process_groups, read_running_pid, terminate_process_groups
+from guildhall.cluster.processes import (
+    kill_process_groups,
+    list_running_config_paths,
+    read_running_pid,
+    terminate_process_groups,
+)
 from guildhall.config import ApiConfig, CustodianConfig, WorkerConfig, load_config
-from guildhall.errors import NotFoundError, UnavailableError
+from guildhall.errors import ConflictError, NotFoundError, UnavailableError
 from guildhall.system.runtime import SINGLE_THREAD_ENVIRONMENT
 
 DEFAULT_AGENT_ENTRY_POINT = "guildhall.agent.main:run_agent"
@@ -131,6 +136,16 @@ class Host(HostLayout):
         if pid is None:
             raise NotFoundError(f"process name={name!r} is not running")
         kill_process_groups({pid})
+
+    def check_no_other_supervisor(self, names: Iterable[str] | None) -> None:
+        """Raise ConflictError if one of names (default: all) runs, but start_processes has not started it."""
+        running_paths = list_running_config_paths()
+        for name in names or self.list_names():
+            if self.get_config_path(name).resolve() in running_paths and self.get_pid(name) is None:
+                raise ConflictError(
+                    f"{name} runs under another supervisor, so stop or restart it there, for example with "
+                    f"`systemctl restart guildhall@{name}`"
+                )
 
     def check_running(self, names: Iterable[str]) -> None:
         """Raise UnavailableError with the last log line of the first of names that is not running."""

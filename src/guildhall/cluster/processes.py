@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import re
 import signal
 import time
 from collections.abc import Iterable
@@ -106,3 +107,12 @@ def _read_identity(pid: int) -> str | None:
 @functools.cache
 def _read_boot_id() -> str:
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
+def list_running_config_paths() -> set[Path]:
+    """Return the configuration file of every `guildhall ROLE run --config FILE` on this machine."""
+    paths = set()
+    for process in psutil.process_iter(["cmdline", "cwd"], ad_value=""):
+        if match := re.search(r"\0run\0--config[\0=]([^\0]+)", "\0".join(process.info["cmdline"] or ())):
+            paths.add(Path(process.info["cwd"] or "/", match[1]).resolve())
+    return paths

@@ -1,9 +1,6 @@
 """Edits the configuration file of a worker or an agent as TOML, which keeps comments and relative paths."""
 
-import contextlib
 import itertools
-import os
-import stat
 import statistics
 from collections.abc import Sequence
 from pathlib import Path
@@ -16,7 +13,7 @@ from tomlkit.items import AoT, Table
 from guildhall.accounting.control.enforced_profiles import EnforcedProfile
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.config import Endpoint, load_config
-from guildhall.system.durable_files import replace_file_atomically
+from guildhall.system.durable_files import write_file_with_status
 
 
 class _ModelConfig(msgspec.Struct, frozen=True):
@@ -43,15 +40,15 @@ def replace_model(path: Path, model: ModelSpec, first_version: int) -> Path | No
         mean_weight = statistics.fmean(task_weights)
         fields["data"]["task_weights"] = [weights.get(task.name, mean_weight) for task in model.tasks]
     copy_path = _choose_copy_path(path, first_version, previous_model)
-    _write_file(copy_path, data, path.stat())
-    _write_file(path, tomlkit.dumps(fields).encode(), path.stat())
+    write_file_with_status(copy_path, data, path.stat())
+    write_file_with_status(path, tomlkit.dumps(fields).encode(), path.stat())
     return copy_path
 
 
 def replace_workers(path: Path, workers: Sequence[Endpoint]) -> None:
     fields = tomlkit.parse(path.read_bytes().decode("utf-8-sig"))
     _set_value(fields, "workers", msgspec.to_builtins(workers))
-    _write_file(path, tomlkit.dumps(fields).encode(), path.stat())
+    write_file_with_status(path, tomlkit.dumps(fields).encode(), path.stat())
 
 
 def replace_profile(path: Path, profile: EnforcedProfile) -> None:
@@ -60,7 +57,7 @@ def replace_profile(path: Path, profile: EnforcedProfile) -> None:
         # _set_value cannot empty an array of tables.
         previous.pop("rules", None)
     _set_value(fields, "profile", msgspec.to_builtins(profile))
-    _write_file(path, tomlkit.dumps(fields).encode(), path.stat())
+    write_file_with_status(path, tomlkit.dumps(fields).encode(), path.stat())
 
 
 def _set_value(table: Any, key: str, value: Any) -> None:
@@ -98,15 +95,6 @@ def _format_inline(value: Any) -> Any:
         array.extend(map(_format_inline, value))
         return array.multiline(True)
     return value
-
-
-def _write_file(path: Path, data: bytes, status: os.stat_result) -> None:
-    """Write through a symbolic link, with the mode of status, and with its owner and group if permitted."""
-    with replace_file_atomically(path.resolve(), stat.S_IMODE(status.st_mode)) as file:
-        for owner_id, group_id in (-1, status.st_gid), (status.st_uid, -1):
-            with contextlib.suppress(PermissionError):
-                os.fchown(file.fileno(), owner_id, group_id)
-        file.write(data)
 
 
 def _choose_copy_path(path: Path, first_version: int, model: ModelSpec) -> Path:

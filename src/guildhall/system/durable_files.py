@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import stat
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -39,6 +40,15 @@ def write_file_atomically(
     path: Path, data: bytes | bytearray | memoryview, mode: int = PRIVATE_FILE_MODE
 ) -> None:
     with replace_file_atomically(path, mode) as file:
+        file.write(data)
+
+
+def write_file_with_status(path: Path, data: bytes, status: os.stat_result) -> None:
+    """Write through a symbolic link, with the mode of status, and with its owner and group if permitted."""
+    with replace_file_atomically(path.resolve(), stat.S_IMODE(status.st_mode)) as file:
+        for owner_id, group_id in (-1, status.st_gid), (status.st_uid, -1):
+            with contextlib.suppress(PermissionError):
+                os.fchown(file.fileno(), owner_id, group_id)
         file.write(data)
 
 
