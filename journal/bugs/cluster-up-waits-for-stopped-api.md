@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Review.** An independent reviewer (a model) showed that a stopped ledger needs more replicas than a majority, which the command now counts.
-Another showed that replicas which run, but still await that recovery, count as a quorum. That remains open; see `tests/known_issues/test_partial_start.py`.
+Another showed that replicas which run, but still await that recovery, count as a quorum. If a bare majority runs, the command therefore asks whether its etcd members serve.

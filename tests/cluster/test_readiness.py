@@ -104,9 +104,14 @@ def test_cluster_up_does_not_wait_for_an_api_that_cannot_answer(tmp_path):
         assert "These are stopped: api-0." in output
         assert "the dashboard answer at" in run_guildhall("cluster", "up", tmp_path, "--name=api-0").stdout
         assert cluster.admin.is_api_ready(cluster.admin.api_urls[0])
+        assert not asyncio.run(wait_for_replicas(cluster.admin_config, cluster.list_names("ledger"), 120))
+        cluster.stop(["ledger-2"])
+        wait_until(lambda: not cluster.list_missing_api_dependencies(["api-0"]))
         cluster.stop()
         names = "--name=ledger-0", "--name=ledger-1", "--name=api-0"
         assert "These are stopped: ledger-2." in run_guildhall("cluster", "up", tmp_path, *names).stdout
+        # A majority runs, but it awaits the recovery.
+        assert cluster.list_missing_api_dependencies(["api-0"]) == ["ledger-2"]
 
 
 def test_json_status_says_why_a_replica_is_unreachable(tmp_path):

@@ -1,5 +1,6 @@
 """A whole cluster on loopback: a deployment with one host, whose directory also contains admin/."""
 
+import asyncio
 import dataclasses
 import logging
 import math
@@ -19,6 +20,7 @@ from guildhall.cluster.inventory import HostSpec, Inventory
 from guildhall.cluster.layout import CACHE_DIRECTORY, DEFAULT_DATA_DIRECTORY, Role
 from guildhall.cluster.placement import Placement, count_ports, place_processes
 from guildhall.cluster.ports import allocate_ports
+from guildhall.cluster.readiness import fetch_readiness
 from guildhall.cluster.spec import ClusterSpec
 from guildhall.config import DEFAULT_MIN_FREE_BYTES, ServiceConfig
 from guildhall.errors import GuildhallError, UnavailableError
@@ -163,16 +165,7 @@ class LocalCluster(Host):
     def list_missing_api_dependencies(self, names: Sequence[str] | None) -> list[str]:
         """Return the stopped processes of each role that has too few for the API, once names are started."""
         missing_names: list[str] = []
-        topology = self.admin_config.topology
-        has_quorum = (
-            sum(bool(self.get_pid(name)) for name in self.list_names("ledger")) >= topology.quorum_size
-        )
-        min_counts: dict[Role, int] = {
-            "ledger": topology.quorum_size
-            if has_quorum
-            else get_required_report_count(self.list_names("ledger")),
-            "api": 1,
-        }
+        min_counts: dict[Role, int] = {"ledger": self._count_required_replicas(), "api": 1}
         for role, min_count in min_counts.items():
             role_names = self.list_names(role)
             stopped_names = [
@@ -183,6 +176,16 @@ class LocalCluster(Host):
             if len(role_names) - len(stopped_names) < min_count:
                 missing_names += stopped_names
         return missing_names
+
+    def _count_required_replicas(self) -> int:
+        """A ledger that serves needs a majority of its replicas, and one that has stopped needs more."""
+        config, names = self.admin_config, self.list_names("ledger")
+        recovery_count = get_required_report_count(names)
+        if config.topology.quorum_size <= sum(bool(self.get_pid(name)) for name in names) < recovery_count:
+            states = asyncio.run(fetch_readiness(config.topology, config.tls))
+            if any(state.is_member_serving for state in states.values()):
+                return config.topology.quorum_size
+        return recovery_count
 
     def _log_api_error(self) -> None:
         """A 503 names the replicas that a safe recovery needs."""

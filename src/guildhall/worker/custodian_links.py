@@ -27,6 +27,9 @@ MAX_BACKOFF_SECONDS = 64.0
 # large update that passes: with one trial per step, it reaches 2.4 times the limit in 16 steps and 7 in 128.
 STEPS_PER_RANDOM_SEED = 16
 
+# A custodian that refuses the worker's certificate only resets the connection.
+_UNREACHABLE_ADVICE = "if the custodian runs, check that it has this deployment's service-ca.crt"
+
 logger = logging.getLogger(__name__)
 
 
@@ -119,7 +122,7 @@ class CustodianLinks:
             except GuildhallError as error:
                 link.has_poll_failed = True
                 if not link.session_key and str(error) != last_error:
-                    logger.warning("%s", error)
+                    logger.warning("%s; %s", error, _UNREACHABLE_ADVICE)
                 last_error = str(error)
                 self._set_session_key(link, None, error)
             else:
