@@ -1,5 +1,7 @@
 # Catching up on missed samples
 
+Since [visits became independent](independent-visits.md), catch-up [may raise the noise floor](bugs/small-cooperative-never-caught-up.md), and [more skips join the backlog](bugs/custodian-outage-left-no-backlog.md).
+
 ## Problem
 
 A step that [closes early](step-deadline.md) skips a node that is silent for a moment. Pay follows the applied samples, so each such skip cost the member a step's quota.

@@ -1,5 +1,7 @@
 # Periods instead of lags
 
+The batch is [no longer constant](independent-visits.md).
+
 ## Problem
 
 [Lags](late-members.md) paid a stale gradient a quarter of a fresh one or less. Hiding that took 23 mechanisms and six estimates of a member's

@@ -67,16 +67,23 @@ These are the second runs, settled without any pay rule. They informed the const
 | Random labels, protected | 20, 4 | 0, 0 |
 | A whole task of random labels, with task heads | 83, 92 | 0, 0 |
 | A whole task of random tags | 83, 83 | 0, 0 |
-| **A third of the labels random** | 65, 20 | 96, 91 |
+| **A third of the labels random** | 65, 20 | 95, 91 |
 | **The only member of an easy task, beside a task of random labels** | 100, 91 | 100, 76 |
-| **A whole task of shuffled pairs** | Not settled | 100, 100 |
+| **A whole task of shuffled pairs** | 83, 83 | 100, 100 |
 
 The last three rows are the price. Partly wrong labels now depend on the label discount, which was tightened after these runs. Recording the tasks fixes the other two rows.
+
+Three clusters of eleven members mixed protected and consenting nodes, two distant ones, probes of 256, 600 and 1,024 examples, vetoes, a late start and an outage, for 260 steps and a paused month.
+The honest members' pay per applied sample was equal within 0.01%, and random labels earned 7 to 9% of it.
+
+In 1,500 random histories of the continuity test that informed nothing, one step moved at most 3.2% of the revenue, and 0.6% in 99% of the changes.
+An earlier batch had 5.2%: we chose between the paid and the retained period by their samples, so a member's weight jumped if those had different values. The choice now follows the values.
+Three months of 4,000 members take 0.25 s of arithmetic, against 0.19 s under version 3.
 
 ## What remains
 
 - Without recorded tasks, a whole task of shuffled pairs earns in full. Its rate was 4% of the archives', against the honest clinics' 7%, and both were clearly positive. Only the task's held-out loss shows it, and no entry names a protected member's task.
-- For the same reason, data that no discount finds earns in full in a model with several learned tasks, unless its task is recorded. That includes a protected node's random words and forged updates.
+- For the same reason, data that no discount finds earns in full in a model with several learned tasks, unless its task is recorded. That includes forged updates, and a protected node's random words, whose steadily negative scores version 3 did not pay. Honest pair embeddings have such scores too.
 - With task heads, random labels earn in full in a month that ends before their discount starts, which took up to 100 steps.
 - An honest task that the model fails to learn looks like one with random labels.
 - In a classification model, a solved task's small updates can look like memorized rows, unless the task is recorded.
@@ -136,20 +143,20 @@ value     = version 3's value of one sample at the rate nearest, with tolerance 
 effect    = ramp(share, 300, 600)
 either    = effect + ramp(-share, 300, 600) * (1 - harm / 1000) with task heads, and otherwise effect
 by_task   = suspicion of its group's task / 1000, or without one: (1 - either) * highest suspicion / 1000
-suspicion = max(by_task, ramp(discount, 100, 250) * (1 - effect))
+suspicion = max(by_task, max(early_suspicion / 1000, ramp(discount, 100, 250)) * (1 - effect))
 reference = band(rate, 60) of all members
 full      = reference - max(noise, |reference| // 3)
-strict    = min(ramp(rate, full - max(1, 3 * full // 4, noise), full), 1 - ramp(discount, 250, 600))
+strict    = min(ramp(max(rate, rate * ratio // 1000), full - max(1, 3 * full // 4, noise), full), 1 - ramp(discount, 250, 600))
 quality   = min(value - suspicion * max(0, value - strict), max_rate_percent / 100 * (applied + vetoed) / applied)
 ```
 
-A settlement records the tasks' `suspicions` and `harm` as `model_tasks`. They follow from the 64 steps of the current model before `stop`, which is the month's `end_step` rounded down to a multiple of 16.
+A settlement records the tasks' `suspicions`, `harm` and `early_suspicion` as `model_tasks`. They follow from the 64 steps of the current model before `stop`, which is the month's `end_step` rounded down to a multiple of 16.
 A task's `loss` is its held-out losses in those steps, in thousandths of the untrained ones. It is 0 if all of those steps list the task as unsupplied.
 
 ```text
-suspicion = floor(1000 * max(early, ramp(steps of this model, 48, 112) * ramp(loss, 900, 970)))
-early     = 0 with task heads, and otherwise 1 - ramp(stop, 100, 200)
-harm      = floor(1000 * ramp(highest loss, 1015, 1035))
+suspicion       = floor(1000 * ramp(steps of this model, 48, 112) * ramp(loss, 900, 970))
+harm            = floor(1000 * ramp(highest loss, 1015, 1035))
+early_suspicion = 0 with task heads, and otherwise floor(1000 * (1 - ramp(stop, 100, 200)))
 ```
 
 `novelty` is version 3's, for each month and within the group, with the member's `g` replaced by `g * ratio // 1000`. With task heads, it is 1 unless the group is known to have one task.
@@ -161,13 +168,13 @@ Sums run over the counted months, and `quota_0` is the latest one's.
 ```text
 recent   = paid_part * quota_0 // quota
 earlier  = retained * quota_0 * sum(paid_part * steps) // sum(retained * quota * the most steps of any member)
-c        = earlier if sum(earlier * samples) > sum(recent * samples), and otherwise recent
 own      = the larger attendance, with the sums weighted by paid_part, or by retained
 others   = band(own, 60) of the other members, with sum(paid_part * due) as votes
 floor    = (sum(retained * applied) / sum(1000 * retained * samples))^2
 limit    = min(1, max(floor, 1.15 * others / own)), or 1 if a divisor is 0 or the others have no votes
 adjusted = min(1, (100 - the month's discount_percent) / (100 - that of the settled month))
-weight   = ceil(limit * sum(c / 10^12 * adjusted * floor(samples * length * novelty * quality)))
+v        = adjusted * floor(samples * length * novelty * quality)
+weight   = ceil(limit * max(sum(recent * v), sum(earlier * v)) / 10^12)
 ```
 
 A settlement records the earlier months' adjustments that it used, because a month can be adjusted after a later one was settled.

@@ -152,3 +152,8 @@ def test_one_step_moves_little_if_the_only_remaining_member_is_small_and_repeats
     shared, after_departure = [create_step(**columns)] * 300, [create_step(**columns, departed=[1])]
     percentages = [get_percentages(settle_months(shared, after_departure * n), 1)[0] for n in (0, 1, 99, 100)]
     assert np.diff(percentages)[::2].max() <= MAX_PERCENT_PER_STEP
+
+
+def test_share_does_not_jump_where_the_retained_period_replaces_the_paid_one():
+    """One member of this history has memorized rows only in the month that the retained period adds."""
+    assert max(measure_changes(41287).values()) <= MAX_PERCENT_PER_STEP

@@ -1,5 +1,7 @@
 """A cooperative from version 0.1 adopts pay rules."""
 
+from unittest.mock import AsyncMock
+
 import pytest
 from msgspec.structs import replace
 
@@ -14,8 +16,9 @@ from guildhall.accounting.control.events import (
 from guildhall.accounting.control.pay_rules import PayRules, get_verified_data
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.pay.month_values import ModelTasks
-from guildhall.errors import ConflictError, IntegrityError
+from guildhall.errors import ConflictError, IntegrityError, NotFoundError
 from guildhall.ledger.months import month_history
+from guildhall.ledger.months.treasury import Treasury
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger, audit_ledger
 
@@ -184,3 +187,16 @@ async def test_excluded_training_earns_nothing_in_a_later_month(tmp_path):
     report = await audit_ledger(ledger, tmp_path / "export")
     assert report.settlements["2027-03"] == third
     assert any("applies 1 adjustments of month='2027-02' instead of 2" in each for each in report.unverified)
+
+
+@run_async
+async def test_lost_settlement_is_recomputed_with_the_earlier_adjustments_that_it_used():
+    ledger = await create_smoothed_ledger()
+    await ledger.treasury.end_month(SECOND_MONTH)
+    exclusion = Adjustment(member_id="alder", discount_percent=100, reason="r", timestamp=0, token_sha256="")
+    await ledger.treasury.adjust_member(SECOND_MONTH, exclusion)
+    third = await settle_open_month(ledger)
+    await ledger.treasury.adjust_member(SECOND_MONTH, replace(exclusion, member_id="birch"))
+    ledger.replicas.get_asset = AsyncMock(side_effect=NotFoundError("lost"))
+    assert await Treasury(ledger.store, ledger.metadata, ledger.replicas).get_settlement("2027-03") == third
+    assert ledger.replicas.get_asset.called

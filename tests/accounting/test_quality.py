@@ -153,4 +153,14 @@ def test_task_that_nobody_supplies_raises_no_suspicion():
 @pytest.mark.parametrize(("end_step", "expected_suspicion"), [(0, 1000), (96, 1000), (160, 400), (208, 0)])
 def test_scores_judge_classification_until_the_label_test_has_started(end_step, expected_suspicion):
     model_tasks = measure_constant_losses(end_step, 0.5, MemoryLedger().control.manifest.model)
-    assert set(model_tasks.suspicions.values()) == {expected_suspicion}
+    assert model_tasks.early_suspicion == expected_suspicion
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+def test_first_steps_underpay_only_the_useless_member(is_recorded):
+    """One honest member has a task with a low rate, and one a large quota and very noisy scores."""
+    rates, deviations, quotas = [1000] * 8 + [100, 400, 0], [500] * 8 + [50, 2000, 500], [10] * 9 + [40, 10]
+    options = {"model_tasks": replace(SHARED_HEAD, early_suspicion=1000)}
+    options["pay_rules"] = record_task([8]) if is_recorded else None
+    month = create_noisy_steps(rates, deviations, quotas=quotas)
+    assert compute_relative_pay(month, **options) == [100] * 9 + [400, 0]

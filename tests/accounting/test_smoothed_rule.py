@@ -268,7 +268,7 @@ def test_weights_equal_the_reference_and_require_an_applied_update(rule, version
             create_adjustments(*generator.sample((0, 33, 100), generator.randint(0, 2))) for _ in months
         )
         suspicions = {name: generator.choice((0, 400, 1000)) for name in generator.choice(("a", "ab", "bc"))}
-        model_tasks = ModelTasks(generator.random() < 0.5, suspicions, generator.choice((0, 300)))
+        model_tasks = ModelTasks(generator.random() < 0.5, suspicions, *generator.choices((0, 0, 300), k=2))
         token_counts = {key: generator.choice((3, 17, 256)) for key in MEMBER_IDS[: 5 * has_lengths : 2]}
         tasks = {key: generator.choice("ab") for key in MEMBER_IDS[: 4 * has_lengths]}
         rules = PayRules(mean_token_counts=token_counts, default_token_count=21, member_tasks=tasks)

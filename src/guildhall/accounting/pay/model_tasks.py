@@ -42,15 +42,18 @@ def measure_model_tasks(control: ControlState, end_step: int, records: Iterable[
     # With task heads, an honest task can have negative scores from the first steps on.
     early_suspicion = 0 if model.has_task_heads else 1 - compute_ramp(stop, *EARLY_STEP_RANGE)
     age_factor = compute_ramp(stop - first_version, *LEARNING_STEP_RANGE)
-    suspicions, max_ratio = {}, 0
+    loss_ratios = dict.fromkeys((task.name for task in model.tasks), 0)
     for index, task in enumerate(model.tasks):
-        suspicion = early_suspicion
         untrained_loss = math.fsum(losses[index] for _, losses in measurements)
         if untrained_loss > 0 and not all(index in record.unsupplied_tasks for record in records):
             loss = math.fsum(losses[index] for losses, _ in measurements)
-            max_ratio = max(max_ratio, ratio := int(SCALE * min(2, loss / untrained_loss)))
-            suspicion = max(suspicion, age_factor * compute_ramp(ratio, *UNLEARNED_LOSS_RANGE))
-        suspicions[task.name] = int(SCALE * suspicion)
+            loss_ratios[task.name] = int(SCALE * min(2, loss / untrained_loss))
     return ModelTasks(
-        model.has_task_heads, suspicions, int(SCALE * compute_ramp(max_ratio, *HARMED_LOSS_RANGE))
+        has_heads=model.has_task_heads,
+        suspicions={
+            name: int(SCALE * age_factor * compute_ramp(ratio, *UNLEARNED_LOSS_RANGE))
+            for name, ratio in loss_ratios.items()
+        },
+        harm=int(SCALE * compute_ramp(max(loss_ratios.values()), *HARMED_LOSS_RANGE)),
+        early_suspicion=int(SCALE * early_suspicion),
     )

@@ -26,10 +26,12 @@ class ModelTasks(Struct, frozen=True):
     """The model's tasks at the end of a month; see model_tasks.measure_model_tasks."""
 
     has_heads: bool
-    # By the name of each task, in thousandths: the evidence that its labels are wrong, or not yet tested.
+    # By the name of each task, in thousandths: the evidence that its labels are wrong.
     suspicions: dict[str, int]
     # Likewise, the evidence that some task's labels have made it worse than it was untrained.
     harm: int = 0
+    # Likewise, the suspicion of all tasks while the label test has hardly started.
+    early_suspicion: int = 0
 
 
 # Describes a model with one task, which it has learned.

@@ -94,8 +94,9 @@ def measure_qualities(
             suspicion = _measure_suspicion(discount, net_share, task, model_tasks)
             value = peer_values.get(member_id, 1)
             if suspicion:
+                rate = max(rates.rates[member_id], rates.rates[member_id] * ratios[member_id] // SCALE)
                 suspect_value = min(
-                    _value_suspect(rates.rates[member_id], reference_rate, rates.noises[member_id]),
+                    _value_suspect(rate, reference_rate, rates.noises[member_id]),
                     1 - compute_ramp(discount, *HEAVY_DISCOUNT_RANGE),
                 )
                 value -= suspicion * max(0, value - suspect_value)
@@ -185,7 +186,8 @@ def _compare_with_peers(
 def _measure_suspicion(discount: int, net_share: int, task: str, model_tasks: ModelTasks) -> Rational:
     """Return the evidence against a member's data, from 0 to 1. task is its recorded task, or empty."""
     effect = compute_ramp(net_share, *NET_SCORE_RANGE)
-    suspicion = compute_ramp(discount, *DISCOUNT_RANGE) * (1 - effect)
+    early_suspicion = Fraction(model_tasks.early_suspicion, SCALE)
+    suspicion = max(early_suspicion, compute_ramp(discount, *DISCOUNT_RANGE)) * (1 - effect)
     if task:
         return max(suspicion, Fraction(model_tasks.suspicions[task], SCALE))
     # The member may have any task. With task heads, one that is learned can have lasting negative scores.

@@ -5,6 +5,7 @@ continuous in the totals, so a few steps change little. journal/settlement-rule-
 """
 
 import math
+import operator
 from collections.abc import Iterable, Mapping, Sequence
 from fractions import Fraction
 
@@ -59,21 +60,26 @@ def value_months(
     paid_fractions = [each * quotas[0] // quota for each, quota in zip(paid, quotas, strict=True)]
     retained_count = _sum_products(retained, (each.average_quota * each.step_count for each in months))
     factors: list[dict[str, Fraction]] = [{} for _ in months]
-    for key in months[0].members:
-        counts = [each.sample_counts[key].applied if key in each.members else 0 for each in months]
-        step_counts = (each.members[key].step_count if key in each.members else 0 for each in months)
-        paid_count = quotas[0] * _sum_products(paid, step_counts)
-        # Its samples of the retained period, scaled to its steps as a member in the paid period.
-        retained_fractions = [each * paid_count // retained_count for each in retained]
-        fractions = max(paid_fractions, retained_fractions, key=lambda each: _sum_products(each, counts))
-        for month_factors, fraction in zip(factors, fractions, strict=True):
-            month_factors[key] = Fraction(SCALE * fraction, PRECISION)
-    return [
+    results = [
         _value_month(
             totals, qualities, lengths, month_factors, fraction, attendance_factors, adjustment_factors
         )
         for totals, month_factors, fraction in zip(months, factors, paid_fractions, strict=True)
     ]
+    for key in months[0].members:
+        step_counts = (each.members[key].step_count if key in each.members else 0 for each in months)
+        paid_count = quotas[0] * _sum_products(paid, step_counts)
+        # Its values of the retained period, scaled to its steps as a member in the paid period.
+        retained_fractions = [each * paid_count // retained_count for each in retained]
+        values = [each.limited_values.get(key, 0) * each.adjustment_factors.get(key, 1) for each in results]
+        is_retained = sum(map(operator.mul, retained_fractions, values)) > sum(
+            map(operator.mul, paid_fractions, values)
+        )
+        for month_factors, fraction in zip(
+            factors, retained_fractions if is_retained else paid_fractions, strict=True
+        ):
+            month_factors[key] = Fraction(SCALE * fraction, PRECISION)
+    return results
 
 
 def _compute_coefficients(months: Sequence[MonthTotals]) -> tuple[list[int], Coefficients, Coefficients]:

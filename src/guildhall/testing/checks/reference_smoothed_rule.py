@@ -2,6 +2,7 @@
 
 import functools
 import math
+import operator
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from fractions import Fraction
@@ -77,21 +78,13 @@ def weigh_samples(
             )
         recent = [month.paid * months[0].quota // month.quota for month in months]
         earlier = [month.retained * months[0].quota * paid_steps[key] // capacity for month in months]
-        recent_count, earlier_count = (
-            sum(each * month.sums.samples[key] for each, month in zip(coefficients, months, strict=True))
-            for coefficients in (recent, earlier)
-        )
-        weight = sum(
-            Fraction(coefficient, 10**12)
-            * math.floor(
-                month.sums.samples[key] * lengths[key] * scores.rate_novelty(month.sums, key) * value
-            )
+        values = [
+            math.floor(month.sums.samples[key] * lengths[key] * scores.rate_novelty(month.sums, key) * value)
             * _find_adjustment_factor(settlement, month.name, key)
-            for coefficient, month in zip(
-                earlier if earlier_count > recent_count else recent, months, strict=True
-            )
-        )
-        weights[key] = math.ceil(factor * weight)
+            for month in months
+        ]
+        weight = max(sum(map(operator.mul, coefficients, values)) for coefficients in (recent, earlier))
+        weights[key] = math.ceil(factor * weight / 10**12)
     return weights
 
 
@@ -118,6 +111,7 @@ class _Scores:
             settlement.model_tasks.has_heads,
             settlement.model_tasks.suspicions,
         )
+        self._early_suspicion = settlement.model_tasks.early_suspicion
         self._harm, self._sums, applied = settlement.model_tasks.harm, pooled, pooled.applied
         self._has_one_task = len(self._suspicions) == 1
         self._tasks = {
@@ -156,10 +150,12 @@ class _Scores:
             if net_share < 0:
                 effect *= self._has_heads * Fraction(1000 - self._harm, 1000)
             task_suspicion = (1 - effect) * max(self._suspicions.values()) / 1000
-        suspicion = max(task_suspicion, _ramp(discount, 100, 250) * (1 - _ramp(net_share, 300, 600)))
+        general = max(_ramp(discount, 100, 250), Fraction(self._early_suspicion, 1000))
+        suspicion = max(task_suspicion, general * (1 - _ramp(net_share, 300, 600)))
         noise = self._noises[key]
         full_rate = self._reference - max(noise, abs(self._reference) // 3)
-        shortfall = _ramp(full_rate - self._rates[key], 0, max(1, 3 * full_rate // 4, noise))
+        rate = self._rates[key] * (self._measure_ratio(key) if self._rates[key] > 0 else 1000) // 1000
+        shortfall = _ramp(full_rate - rate, 0, max(1, 3 * full_rate // 4, noise))
         strict_value = 1 - max(shortfall, _ramp(discount, 250, 600))
         return (1 - suspicion) * value + suspicion * min(value, strict_value)
 
