@@ -3,6 +3,7 @@ import pytest
 from guildhall.accounting.control import events
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
+from guildhall.config import Disclosure
 from guildhall.wire.agent_messages import BackwardRequest, ForwardReply, Hello, LocalReply, Pong, VisitFailed
 from guildhall.wire.step_messages import WorkerStatus
 from guildhall.worker.attempts import LocalAttempt
@@ -48,6 +49,89 @@ def test_slow_node_is_hedged_and_its_late_reply_is_discarded(worker):
     worker.actions.clear()
     worker.answer_requests()
     assert not worker.actions
+
+
+def create_worker_with_five_nodes(monkeypatch, disclosure=Disclosure.MEMBERS):
+    monkeypatch.setattr("tests.support.worker.NODE_IDS", [f"node-{index}" for index in range(5)])
+    worker = WorkerHarness()
+    links = {link for link in worker.sessions.by_link if link[0] == "archive"}
+    for link in sorted(links):
+        worker.disconnect_agent(link)
+        hello = Hello("model", 100, "data", can_run_trunk=True, disclosure=disclosure)
+        worker.connect_agent(link, *link, "-".join(link), hello)
+    worker.silent_links = links
+    return worker
+
+
+def start_distant_step(worker, seconds, is_local=True):
+    """The timeout of archive is seconds + 1, and its first hedge follows after at most 1.25 * seconds."""
+    worker.start_step(
+        visit_seconds=(seconds, 0.05),
+        round_trip_seconds=(seconds, 0.001),
+        local_flags=bytes([is_local] * 2),
+        protected_member_count=2,
+        has_custodian=True,
+    )
+
+
+def wait_for_step(worker, on_tick=lambda: None):
+    start_time = worker.now
+    while not worker.shard.is_complete:
+        worker.advance_time(0.01)
+        on_tick()
+    return worker.now - start_time
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+@pytest.mark.parametrize("seconds", [0.3, 1.0, 1.9])
+def test_attempts_share_one_deadline_and_the_next_step_waits_for_none(monkeypatch, seconds, is_local):
+    worker = create_worker_with_five_nodes(monkeypatch)
+    start_distant_step(worker, seconds, is_local)
+
+    assert wait_for_step(worker) < 1.25 * seconds + (seconds + 1) + 0.03
+    assert list_reasons(worker.finish_step()) == [Reason.LATE, Reason.NONE]
+    assert list_reasons(worker.run_step()) == [Reason.UNRESPONSIVE, Reason.NONE]
+
+
+@pytest.mark.parametrize("disclosure", [Disclosure.MEMBERS, Disclosure.PROTECTED])
+@pytest.mark.parametrize("is_local", [False, True])
+def test_reply_after_its_timeout_completes_an_open_visit_and_no_other_counts(
+    monkeypatch, disclosure, is_local
+):
+    worker = create_worker_with_five_nodes(monkeypatch, disclosure)
+    start_distant_step(worker, 1.0, is_local)
+    worker.advance_time(2.5)
+    first, *others = worker.list_attempts("archive")
+    assert first.session.has_failed and others
+
+    worker.reply_count = 2
+    worker.answer_requests()
+
+    assert [job.attempt for job in worker.list_actions(FilterJob) if job.member.member_id == "archive"] == [
+        first
+    ]
+    assert worker.finish_step()["archive"].attempt is first
+
+
+@pytest.mark.parametrize(("transfer_seconds", "expected_seconds"), [(0.5, 1.5), (6, 9.1), (60, 10)])
+def test_transfer_extends_the_deadline_until_it_stalls_and_is_hedged_once(
+    monkeypatch, transfer_seconds, expected_seconds
+):
+    worker = create_worker_with_five_nodes(monkeypatch)
+
+    def report_transfers():
+        for attempt in worker.list_attempts("archive") if worker.now < transfer_seconds else ():
+            attempt.session.record_transfer(worker.now)
+
+    start_distant_step(worker, 0.01)
+    report_transfers()
+    while worker.now < min(transfer_seconds, 9):
+        assert len(worker.list_attempts("archive")) <= 2 and not worker.shard.is_complete
+        worker.advance_time(0.01)
+        report_transfers()
+
+    wait_for_step(worker, report_transfers)
+    assert worker.now == pytest.approx(expected_seconds, abs=0.05)
 
 
 def test_silent_member_is_skipped_without_waiting_again_and_returns_after_a_ping(worker):
@@ -133,7 +217,7 @@ def test_expensive_profile_is_visited_only_once_per_interval(worker):
     worker.append_change(events.SkillRegistered("large", "1" * 64, 1024, "clinic"))
     worker.append_change(events.ProfileEdited("clinic", 1, (MaxSkillGain("large"),)))
     for step in range(1, 9):
-        is_contributing = step in (3, 7)
+        is_contributing = step in (4, 8)
         expected_reason = Reason.NONE if is_contributing else Reason.PROFILE_COST
         assert list_reasons(worker.run_step()) == [Reason.NONE, expected_reason]
         assert len(worker.list_attempts("clinic")) == is_contributing

@@ -88,6 +88,7 @@ class SimulatedAgent:
         try:
             hello = replace(self._runner.hello, can_run_trunk=not self._is_split_only)
             connection.send_message(hello)
+            connection.report_transfers(lambda: connection.send_message(messages.Receiving()))
             await self._receive_requests(endpoint, connection)
         finally:
             connection.close()

@@ -50,7 +50,7 @@ from guildhall.testing.simulator.disks import Disk
 from guildhall.testing.simulator.environment import virtualize_environment
 from guildhall.testing.simulator.etcd import SimulatedEtcdClient
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
-from guildhall.testing.simulator.network import REGION_ROUND_TRIP_SECONDS, Network, Process
+from guildhall.testing.simulator.network import REGION_ROUND_TRIP_SECONDS, Network, Process, SlowLink
 from guildhall.testing.simulator.worker import ObservedArena, SimulatedQueue
 from guildhall.transport.tls import PeerIdentity, create_tls_context
 from guildhall.worker.passes import VisitPasses
@@ -64,6 +64,7 @@ _SEQUENTIAL_JOB_COUNT = 4
 MEMORY_DIRECTORY = "/dev/shm"
 APPEND_TIMEOUT_SECONDS = 30.0
 CONFIGURATION_INTERVAL_SECONDS = 0.5
+LATE_REPLY_SECONDS = (0.8, 2.0)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -89,6 +90,10 @@ class ClusterShape:
     small_member_count: int = 0
     # The last member's nodes need this much longer for each request while may_disrupt holds.
     slow_member_seconds: float = 0.0
+    # The last member's nodes keep this link.
+    slow_link: SlowLink | None = None
+    # While may_disrupt holds, this fraction of all requests is answered about when it times out, or later.
+    late_reply_probability: float = 0.0
     # Whether the clients also draw projected rules.
     has_projections: bool = False
     min_steps_in_flight: int = 1
@@ -100,6 +105,7 @@ class ClusterShape:
     # Without pay rules, it is always "monthly".
     settlement_rule: SettlementRule = "smoothed"
     min_step_interval_seconds: float = 0.25
+    max_deadline_seconds: float = 3.0
     max_latency_seconds: float = 0.004
     max_scoring_seconds: float = 0.2
     scorer_failure_probability: float = 0.0
@@ -152,12 +158,12 @@ class SimulatedCluster:
 
     def __init__(self, scheduler: Scheduler, shape: ClusterShape, directory: Path) -> None:
         self.scheduler = scheduler
-        self.network = Network(scheduler, shape.max_latency_seconds)
+        self.network = Network(scheduler, shape.max_latency_seconds, lambda: self.has_random_failures)
         self.identities = {identity.name: identity for identity in shape.list_identities()}
         # The latest process of each host, running or not.
         self.processes: dict[str, Process] = {}
         self.may_disrupt = True
-        # Whether scorers fail and computations are slow at random.
+        # Whether scorers fail, computations are slow and slow links lose data at random.
         self.has_random_failures = True
         self.shape = shape
         # That of the latest process of each worker.
@@ -266,6 +272,8 @@ class SimulatedCluster:
         for index, node_ids in enumerate(self.shape.get_node_ids().values()):
             self.network.regions |= dict.fromkeys(node_ids, self.shape.get_region(index))
             self.network.access_latencies |= dict.fromkeys(node_ids, round_trips.get(index, 0.0) / 2)
+            if self.shape.slow_link and index == self.shape.member_count - 1:
+                self.network.slow_links |= dict.fromkeys(node_ids, self.shape.slow_link)
 
     async def _run_role(self, process: Process) -> None:
         match process.identity.role:
@@ -286,6 +294,13 @@ class SimulatedCluster:
         node_index = self.list_hosts("agent").index(process.name)
         context = create_tls_context(_TLS, is_server=False)
         is_slow = process.identity.member_id == list(self.shape.get_node_ids())[-1]
+
+        def draw_extra_seconds() -> float:
+            generator, probability = self.scheduler.random, self.shape.late_reply_probability
+            if self.may_disrupt and probability and generator.random() < probability:
+                return generator.uniform(*LATE_REPLY_SECONDS)
+            return self.shape.slow_member_seconds if is_slow and self.may_disrupt else 0.0
+
         agent = SimulatedAgent(
             process,
             node_index,
@@ -293,7 +308,7 @@ class SimulatedCluster:
             context,
             self.checker.check_request,
             lambda: self.has_random_failures,
-            lambda: self.shape.slow_member_seconds if is_slow and self.may_disrupt else 0.0,
+            draw_extra_seconds,
         )
         member_index = node_index // self.shape.nodes_per_member
         if (disclosure := self.shape.get_disclosure(member_index)).needs_noise:
@@ -310,7 +325,7 @@ class SimulatedCluster:
             topology=self.topology,
             model=model.SPEC,
             cache_directory=Path(),
-            max_deadline_seconds=3.0,
+            max_deadline_seconds=self.shape.max_deadline_seconds,
             custodian=CustodianAddresses(ca_file=Path(), endpoints=custodians) if custodians else None,
         )
         arena = self.arenas[process.name] = ObservedArena(self.checker.record_model)

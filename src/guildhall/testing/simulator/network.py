@@ -1,10 +1,11 @@
 """In-memory TLS streams. As with TCP, a stream keeps its order and a partition delays it until the heal."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
-from typing import Any
+from dataclasses import dataclass, replace
+from typing import Any, NamedTuple
 
 from guildhall.testing.simulator.loop import Scheduler, VirtualLoop
 from guildhall.transport.tls import PeerIdentity
@@ -12,6 +13,27 @@ from guildhall.transport.tls import PeerIdentity
 RETRANSMISSION_SECONDS = 0.2
 HANDSHAKE_TRIP_COUNT = 4
 REGION_ROUND_TRIP_SECONDS = 0.08
+# The simulated model has four parameters. On a SlowLink, a frame with one of these messages has about the
+# size that it has with the default model.
+FRAME_BYTES = {
+    b"ModelSnapshot": 1_100_000,
+    b"ModelDelta": 230_000,
+    b"ShareReply": 280_000,
+    b"ForwardRequest": 50_000,
+    b"BackwardReply": 50_000,
+    b"LocalRequest": 140_000,
+    b"LocalReply": 50_000,
+}
+TLS_RECORD_BYTES = 1 << 14
+# A lost retransmission doubles the wait, up to this many times.
+MAX_CONSECUTIVE_LOSS_COUNT = 2
+
+
+class SlowLink(NamedTuple):
+    """Each stream of a host has this rate in each direction, and loses this fraction of its TLS records."""
+
+    bytes_per_second: float
+    loss_probability: float = 0.0
 
 
 @dataclass
@@ -39,8 +61,11 @@ class Partition:
 class Network:
     """Each process has its own network interface, so faults can separate even the workers of one machine."""
 
-    def __init__(self, scheduler: Scheduler, max_latency_seconds: float) -> None:
+    def __init__(
+        self, scheduler: Scheduler, max_latency_seconds: float, has_losses: Callable[[], bool] = lambda: True
+    ) -> None:
         self.scheduler = scheduler
+        self._has_losses = has_losses
         self._partitions: list[Partition] = []
         # Ports are unique in the cluster.
         self.names_by_port: dict[int, str] = {}
@@ -48,6 +73,7 @@ class Network:
         # Both by process name. A process without a region is near to all others.
         self.regions: dict[str, str] = {}
         self.access_latencies: dict[str, float] = {}
+        self.slow_links: dict[str, SlowLink] = {}
         # Hosts that send no reset for their lost connections.
         self.unpowered_hosts: set[str] = set()
         self.on_packet: Callable[[Packet], None] | None = None
@@ -66,6 +92,24 @@ class Network:
         if self.on_packet:
             self.on_packet(packet)
         return packet
+
+    def split_packet(self, packet: Packet) -> list[tuple[float, Packet]]:
+        """Return the parts in which packet arrives, each with the time for which it occupies the link."""
+        link = self.slow_links.get(packet.source) or self.slow_links.get(packet.destination)
+        data = packet.data
+        byte_count = link and next((count for name, count in FRAME_BYTES.items() if name in data), 0)
+        if not (link and byte_count) or packet.is_duplicated or packet.is_reply_lost:
+            return [(0.0, packet)]
+        part_count, parts = min(len(data), math.ceil(byte_count / TLS_RECORD_BYTES)), []
+        for index in range(part_count):
+            seconds = byte_count / part_count / link.bytes_per_second
+            for loss_count in range(MAX_CONSECUTIVE_LOSS_COUNT * self._has_losses()):
+                if self.scheduler.random.random() >= link.loss_probability:
+                    break
+                seconds += RETRANSMISSION_SECONDS * 2**loss_count
+            part = data[index * len(data) // part_count : (index + 1) * len(data) // part_count]
+            parts.append((seconds, replace(packet, data=part)))
+        return parts
 
     def add_partition(self, partition: Partition, duration_seconds: float) -> None:
         self._partitions.append(partition)
@@ -138,6 +182,8 @@ class Stream(asyncio.Transport):
         self._is_reading = True
         # Packets with the earliest time of their delivery.
         self._outgoing: deque[tuple[float, Packet]] = deque()
+        # When the link has sent them.
+        self._idle_time = 0.0
 
     def getpeercert(self) -> dict[str, object]:
         peer = self.peer.process.identity
@@ -187,9 +233,12 @@ class Stream(asyncio.Transport):
 
     def _send_packet(self, data: bytes) -> None:
         packet = self._network.create_packet(self.process.name, self.peer.process.name, data)
-        self._outgoing.append((self._network.scheduler.now + packet.delay_seconds, packet))
-        if len(self._outgoing) == 1:
-            self._network.scheduler.schedule_call(packet.delay_seconds, self._deliver_packet)
+        scheduler = self._network.scheduler
+        for seconds, part in self._network.split_packet(packet):
+            self._idle_time = max(self._idle_time, scheduler.now) + seconds
+            self._outgoing.append((self._idle_time + packet.delay_seconds, part))
+            if len(self._outgoing) == 1:
+                scheduler.schedule_call(seconds + packet.delay_seconds, self._deliver_packet)
 
     def _deliver_packet(self) -> None:
         scheduler, peer, (_, packet) = self._network.scheduler, self.peer, self._outgoing[0]

@@ -21,6 +21,7 @@ from guildhall.testing.simulator.faults import (
 from guildhall.testing.simulator.host_changes import change_hosts
 from guildhall.testing.simulator.liveness import check_liveness
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
+from guildhall.testing.simulator.network import SlowLink
 from guildhall.testing.simulator.occurrences import Occurrences
 
 ROUND_COUNT = 6
@@ -30,6 +31,9 @@ LONG_ABSENCE_PROBABILITY = 0.15
 CONVERGENCE_PAUSE_PROBABILITY = 0.02
 PEER_FAULT_PROBABILITY = 0.4
 HOST_CHANGE_PROBABILITY = 0.04
+SLOW_LINK_PROBABILITY = 0.15
+# The whole model then takes up to two seconds, which exceeds a request's timeout.
+SLOW_LINK_BYTES_PER_SECOND = (6e5, 3e6)
 # Some rounds first wait for steps to commit, so that faults meet a full pipeline, and members with periods.
 WARM_UP_PROBABILITY = 0.3
 WARM_UP_STEP_COUNT = 8
@@ -109,7 +113,7 @@ def run_scenario(
 def draw_shape(seed: int) -> ClusterShape:
     generator = random.Random(f"shape {seed}")
     distant_count = generator.randint(0, 2)
-    return ClusterShape(
+    shape = ClusterShape(
         replica_count=generator.choice((3, 3, 3, 5)),
         orchestrator_count=generator.choice((1, 2, 2, 3)),
         worker_count=generator.randint(1, 6),
@@ -137,7 +141,13 @@ def draw_shape(seed: int) -> ClusterShape:
         has_peer_faults=generator.random() < PEER_FAULT_PROBABILITY,
         has_host_changes=generator.random() < HOST_CHANGE_PROBABILITY,
         visit_codec=generator.choice(("int8", "int8", "float32")),
+        slow_link=SlowLink(generator.uniform(*SLOW_LINK_BYTES_PER_SECOND), generator.choice((0.0, 0.02)))
+        if generator.random() < SLOW_LINK_PROBABILITY
+        else None,
+        late_reply_probability=generator.choice((0.0, 0.0, 0.0, 0.03)),
     )
+    # Convergence takes hundreds of steps, each of which would wait for that link.
+    return replace(shape, slow_link=None) if shape.has_convergence_pause else shape
 
 
 def _inject_faults(cluster: SimulatedCluster, injector: FaultInjector) -> None:
