@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from guildhall.data.cells import convert_to_mapping, has_content
 from guildhall.data.documents import RejectedRowError, UnlabelledExampleError
 from guildhall.data.rows import OTHER_LABEL_NAMES, SECOND_TEXT_NAMES, TOOL_NAMES, Values
+from guildhall.data.spans import SPAN_COLUMN_NAMES
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import FileLayout
 
@@ -62,10 +63,12 @@ def is_accepted(values: Values) -> bool:
 
 def add_omitted_spans(values: Values) -> None:
     """Prodigy can omit the key "spans" from a text in which its annotator found no entity."""
+    if values.get("spans") is not None:
+        return
     tokens = values.get("tokens")
     has_token_objects = isinstance(tokens, list) and tokens and convert_to_mapping(tokens[0]) is not None
     has_span_view = values.get("_view_id") in ("ner_manual", "spans_manual")
-    has_target = values.get("spans") is not None or "accept" in values or has_content(values.get("label"))
+    has_target = "accept" in values or has_content(values.get("label"))
     if is_accepted(values) and (has_token_objects or has_span_view) and not has_target:
         values["spans"] = []
 
@@ -77,9 +80,11 @@ def require_complete_list(values: Values, column_name: str) -> None:
             "has a _view_id in which the annotator judges one suggestion, so its other entities or labels "
             "are unknown; annotate it in a manual interface"
         )
-    names = ("spans", "entities", "label", "labels") if column_name == "spans" else ("label", "labels")
+    if isinstance(values.get(column_name), list):
+        return
+    names = SPAN_COLUMN_NAMES if column_name == "spans" else ("label", "labels")
     lists = [values[name] for name in names if isinstance(values.get(name), list)]
-    if lists and not any(lists) and values.get(column_name) != [] and not is_accepted(values):
+    if lists and not any(lists) and not is_accepted(values):
         raise UnlabelledExampleError(
             "has an empty list, which doccano also exports for a row that nobody has annotated; if all rows "
             f"are annotated, name that column {column_name!r}, or move the file to a directory named "

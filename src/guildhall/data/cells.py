@@ -2,6 +2,7 @@
 
 import ast
 import contextlib
+import itertools
 import json
 import math
 import re
@@ -19,10 +20,12 @@ _ARRAY_ITEM_PATTERN = re.compile(rf"{_QUOTED_STRING}|-?\d+")
 
 
 def has_content(value: object) -> bool:
+    if value is None:
+        return False
     if isinstance(value, str):
         # A CSV export has an empty list or object in this form.
         return value.strip() not in ("", "[]", "{}")
-    return value not in (None, [], ()) and not (isinstance(value, float) and math.isnan(value))
+    return value not in ([], ()) and not (isinstance(value, float) and math.isnan(value))
 
 
 def convert_to_string(value: object, column_name: str) -> str:
@@ -56,7 +59,7 @@ def get_text(values: Values, column_name: str = "text") -> str:
 def convert_to_mapping(value: object) -> dict[str, Any] | None:
     """A JSON object is a tuple of pairs, and a struct of Arrow is a dictionary."""
     # An entry of an Arrow map is a tuple too.
-    is_object = isinstance(value, tuple) and all(isinstance(pair, tuple) for pair in value)
+    is_object = isinstance(value, tuple) and all(map(isinstance, value, itertools.repeat(tuple)))
     return dict(cast(Any, value)) if is_object or isinstance(value, dict) else None
 
 

@@ -65,7 +65,9 @@ def _parse_sentence(lines: Sequence[str], layout: FileLayout, keeps_blank_cells:
     if NUL_RUN.decode() in "".join(lines):
         return NUL_RUN_PROBLEM
     for number, line in enumerate(lines, 1):
-        cells = split_line(line, layout.delimiter)
+        cells = line.split(layout.delimiter)
+        if "" in cells or (layout.delimiter == "\t" and " " in line):
+            cells = split_line(line, layout.delimiter)
         if len(cells) != column_count:
             # Editors add or remove the tabs at the end of a line.
             cells = split_line(line.rstrip(" \t"), layout.delimiter)

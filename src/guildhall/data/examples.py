@@ -69,6 +69,7 @@ class ExampleParser:
         self._reader_version = reader_version
         self._tasks = NameIndex("task", [task.name for task in spec.tasks], reader_version >= 2)
         self._default_task_name = spec.default_task_name
+        self._get_control_task = functools.lru_cache(64)(functools.partial(_find_control_task, spec))
         self.readers = [
             kind.reader_type(spec, index, reader_version) for index, kind in enumerate(list_kinds(spec))
         ]
@@ -200,7 +201,7 @@ class ExampleParser:
                 if "answer" in columns and "spans" in self.schema.column_names:
                     annotations.add_omitted_spans(columns)
             if "control_names" in columns and not has_content(columns.get("task")):
-                columns["task"] = self._find_control_task(cast(frozenset[str], columns["control_names"]))
+                columns["task"] = self._get_control_task(cast(frozenset[str], columns["control_names"]))
             document = self._read_row(columns, layout.list_types)
             annotations.require_present_text(layout, columns, document.text_pair)
             annotations.require_no_reference(document.text, columns)
@@ -209,7 +210,7 @@ class ExampleParser:
                 return document
             if reader.task.is_for_text:
                 annotations.require_no_annotation(columns)
-            else:
+            elif not columns.keys().isdisjoint(self._task_columns):
                 self._require_no_task_column({**columns, convert_to_column_name(reader.task.name): None})
             return _mark_unnamed_row(document, layout, columns, may_have_target=True)
         except InvalidInputError as error:
@@ -233,14 +234,6 @@ class ExampleParser:
             return document
         may_have_target = version_5_rows.needs_task_name(self._spec, layout) or "\t" in document.text
         return _mark_unnamed_row(document, layout, columns, may_have_target)
-
-    def _find_control_task(self, control_names: frozenset[str]) -> str:
-        """Return the task that is named like a control of Label Studio, or an empty string."""
-        columns = set(map(convert_to_column_name, control_names))
-        names = [task.name for task in self._spec.tasks if convert_to_column_name(task.name) in columns]
-        if len(names) > 1:
-            raise create_task_error(names)
-        return "".join(names)
 
     def _read_row(self, values: Values, list_types: ListTypes = ()) -> Document:
         task_name = convert_to_string(values.get("task"), "task").strip()
@@ -286,6 +279,15 @@ class ExampleParser:
                 f"label of task={task.name!r} is missing; leave the task empty too for unlabelled text"
             )
         return Document(text, spec.text_task_index)
+
+
+def _find_control_task(spec: ModelSpec, control_names: frozenset[str]) -> str:
+    """Return the task that is named like a control of Label Studio, or an empty string."""
+    columns = set(map(convert_to_column_name, control_names))
+    names = [task.name for task in spec.tasks if convert_to_column_name(task.name) in columns]
+    if len(names) > 1:
+        raise create_task_error(names)
+    return "".join(names)
 
 
 def _mark_unnamed_row(

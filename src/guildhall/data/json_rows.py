@@ -1,5 +1,6 @@
 """The rows of JSON Lines, and of a file that is one JSON array."""
 
+import functools
 import io
 import json
 import re
@@ -74,9 +75,19 @@ def read_array(stream: BinaryIO, schema: RowSchema, reader_version: int) -> Iter
 def _select_values(
     pairs: tuple[tuple[str, object], ...], schema: RowSchema, reader_version: int
 ) -> Values | str:
-    try:
-        columns = find_columns(tuple([key for key, _ in pairs]), schema, reader_version)
+    columns = _find_json_columns(tuple([key for key, _ in pairs]), schema, reader_version)
+    if not isinstance(columns, str):
         return {name: pairs[index][1] for name, index in columns}
+    convert_task = (label_studio if reader_version >= 5 else version_5_rows).convert_task
+    return (reader_version >= 4 and convert_task(dict(pairs), schema)) or columns
+
+
+@functools.lru_cache(maxsize=64)
+def _find_json_columns(
+    names: tuple[str, ...], schema: RowSchema, reader_version: int
+) -> tuple[tuple[str, int], ...] | str:
+    """Return the message of an error too, which every task of Label Studio has, so that it is cached."""
+    try:
+        return find_columns(names, schema, reader_version)
     except InvalidInputError as error:
-        convert_task = (label_studio if reader_version >= 5 else version_5_rows).convert_task
-        return (reader_version >= 4 and convert_task(dict(pairs), schema)) or str(error)
+        return str(error)

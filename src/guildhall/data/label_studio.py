@@ -77,6 +77,8 @@ def _is_submitted(annotation: dict[str, Any]) -> bool:
 
 
 def _require_known_keys(fields: dict[str, Any], keys: frozenset[str]) -> None:
+    if keys.issuperset(fields):
+        return
     if any(fields[key] not in (False, "0") and has_content(fields[key]) for key in fields.keys() - keys):
         raise InvalidInputError(
             "has an annotation with an unknown key, which may withdraw or qualify it; export the accepted "

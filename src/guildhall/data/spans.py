@@ -10,6 +10,7 @@ from guildhall.data.documents import RejectedRowError, Span
 from guildhall.data.words import is_mark, is_within_word
 from guildhall.errors import InvalidInputError
 
+SPAN_COLUMN_NAMES = ("spans", "entities", "label", "labels")
 SPAN_KEYS = ("start", "end", "start_offset", "end_offset", "label", "labels", "type", "text", "answer")
 # These say who or what made a span. Any other key, such as "negated", could change its meaning.
 IGNORED_SPAN_KEYS = (
@@ -20,6 +21,7 @@ IGNORED_SPAN_KEYS = (
 
 _KNOWN_SPAN_KEYS = frozenset((*SPAN_KEYS, *IGNORED_SPAN_KEYS))
 _TAG_PATTERN = re.compile(r"([BIESLUM])(?:[-_](.+))?")
+_OFFSET_PATTERN = re.compile(r"-?\d{1,12}")
 _ASTRAL_PATTERN = re.compile(r"[\U00010000-\U0010ffff]")
 _CRLF_PATTERN = re.compile(r"\r\n")
 
@@ -72,7 +74,8 @@ def require_accepted_spans(items: list[Any]) -> None:
             raise RejectedRowError(
                 f"span {number} has an answer other than 'accept', so the row is incomplete"
             )
-        if any(has_content(fields[key]) for key in fields.keys() - _KNOWN_SPAN_KEYS):
+        unknown_keys = set(fields).difference(_KNOWN_SPAN_KEYS)
+        if unknown_keys and any(has_content(fields[key]) for key in unknown_keys):
             raise InvalidInputError(
                 f"span {number} has an unknown key, which may withdraw or qualify it; keep only 'start', "
                 "'end' and 'label'"
@@ -90,7 +93,7 @@ def parse_spans(items: list[Any], find_type: Callable[[str], int]) -> list[Expor
         offsets = [
             convert_to_string(fields.get(key, fields.get(f"{key}_offset")), key) for key in ("start", "end")
         ]
-        if not names or not all(re.fullmatch(r"-?\d{1,12}", each) for each in offsets):
+        if not names or not all(map(_OFFSET_PATTERN.fullmatch, offsets)):
             raise InvalidInputError(f"span {number} lacks a whole start, a whole end or a label")
         quote = None if fields.get("text") is None else convert_to_string(fields["text"], "span")
         for name in names if isinstance(names, list) else [names]:
@@ -154,6 +157,8 @@ def normalize_spans(text: str, spans: Sequence[Span]) -> tuple[str, tuple[Span, 
             )
     stripped_text = text.lstrip()
     indent = len(text) - len(stripped_text)
+    if not indent and "\r" not in text:
+        return text.rstrip(), tuple(ordered)
     removed_offsets = [match.start() for match in _CRLF_PATTERN.finditer(stripped_text)]
 
     def move_offset(offset: int) -> int:
@@ -166,6 +171,8 @@ def normalize_spans(text: str, spans: Sequence[Span]) -> tuple[str, tuple[Span, 
 def _convert_offsets(
     text: str, spans: list[ExportedSpan], doubles_astral: bool, joins_crlf: bool
 ) -> tuple[Span, ...]:
+    if not doubles_astral and not joins_crlf:
+        return tuple(span[:3] for span in spans)
     changes = [(match.end(), 1) for match in _ASTRAL_PATTERN.finditer(text)] if doubles_astral else []
     changes += [(match.end(), -1) for match in _CRLF_PATTERN.finditer(text)] if joins_crlf else []
     # From each of these exported offsets on, exported offsets exceed code points by that excess.

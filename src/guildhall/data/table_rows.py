@@ -20,6 +20,7 @@ from guildhall.data.dialects import (
 )
 from guildhall.data.headers import normalize_names
 from guildhall.data.rows import NUL_RUN_PROBLEM, Row, Values, count_line_breaks, find_columns
+from guildhall.data.spans import SPAN_COLUMN_NAMES
 from guildhall.formats.indexes import READER_VERSION, FileLayout
 
 _QUOTING_ADVICE = "put double quotes around a cell that has a delimiter, line break or quote"
@@ -53,7 +54,11 @@ def _parse_records(
 ) -> list[_ParsedRecord]:
     columns = find_columns(layout.header, layout.schema, reader_version)
     header = normalize_names(layout.header)
-    has_offsets = reader_version >= 5 and "spans" in layout.schema.column_names and len(columns) > 1
+    has_offsets = (
+        reader_version >= 5
+        and "spans" in layout.schema.column_names
+        and any(name in SPAN_COLUMN_NAMES for name, _ in columns)
+    )
     text_index = dict(columns)["text"]
     # Only a model with a task for pairs uses the second text.
     pair_index = dict(columns).get("text_pair", text_index) if layout.schema.text_names else text_index
@@ -90,7 +95,9 @@ def _parse_records(
                 values = {name: cells[index] for name, index in columns}
                 if "\r" in text or "\r" in cells[pair_index]:
                     _normalize_line_breaks(values, layout)
-                if has_offsets and (indent := _find_indent(data[start:end], dialect, layout, text_index)):
+                if has_offsets and (
+                    indent := _find_indent(data[start:end], dialect, layout, text_index, text)
+                ):
                     values |= {"original_text": indent + text, "has_indent": True}
                 if layout.languages:
                     values["translation"] = tuple(zip(layout.languages, (text, cells[1]), strict=True))
@@ -110,10 +117,10 @@ def _normalize_line_breaks(values: Values, layout: FileLayout) -> None:
         values[name] = str(values[name]).replace("\r\n", "\n").replace("\r", "\n")
 
 
-def _find_indent(record: bytes, dialect: Dialect, layout: FileLayout, index: int) -> str:
+def _find_indent(record: bytes, dialect: Dialect, layout: FileLayout, index: int, cell: str) -> str:
     """Return the spaces that parse_cells skips at the start of an unquoted cell. Offsets count them."""
     text, delimiter = record.decode(errors="surrogateescape").removeprefix("\ufeff"), layout.delimiter
-    if not (f"{delimiter} " in text if index else text.startswith(" ")):
+    if f" {cell}" not in text and "\\" not in text:
         return ""
     lookahead = '(?!")' if dialect.has_quoting else ""
     marked = re.sub(rf"(?<![^{re.escape(delimiter)}])( ++){lookahead}", rf"{_INDENT_MARK}\1", text)

@@ -19,6 +19,8 @@ def choose_reader(
     fits = [reader.rate_row(values) for reader in readers]
     if not (best_fit := max(fits, default=Fit.NONE)):
         return None
+    if fits.count(Fit.NONE) == len(fits) - 1 and values.get("label") != []:
+        return readers[fits.index(best_fit)]
     candidates = [reader for reader, fit in zip(readers, fits, strict=True) if fit == best_fit]
     types = {list_type for name, list_type in list_types if isinstance(values.get(name), list)}
     if not any(has_content(values.get(name)) for name in ("spans", "entities")):

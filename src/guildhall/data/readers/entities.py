@@ -16,6 +16,7 @@ from guildhall.data.names import NameIndex
 from guildhall.data.readers.base import ExampleReader, Fit, fold_text
 from guildhall.data.rows import Values
 from guildhall.data.spans import (
+    SPAN_COLUMN_NAMES,
     convert_tags,
     is_span_list,
     locate_spans,
@@ -198,18 +199,23 @@ def _tag_words(text: str, words: list[Word], spans: tuple[Span, ...]) -> tuple[l
 
 def _find_tag_column(values: Values) -> str:
     """Beside a text of its own, a column such as "tags" or "labels" more often describes the whole row."""
-    names = (
-        ("ner_tags", "tags", "labels", "label") if values.get("tokens") == values["text"] else ("ner_tags",)
-    )
-    return next(
-        (name for name in names if has_content(values.get(name)) and not is_span_list(values[name])), ""
-    )
+    has_only_tokens = values.get("tokens") == values["text"]
+    for name in ("ner_tags", "tags", "labels", "label") if has_only_tokens else ("ner_tags",):
+        if name in values and has_content(values[name]) and not is_span_list(values[name]):
+            return name
+    return ""
 
 
 def _find_span_column(values: Values) -> str:
-    names = ("spans", "entities", "label", "labels")
-    nonempty_names = (name for name in names if is_span_list(values.get(name)))
-    return next(nonempty_names, "") or next((name for name in names if values.get(name) == []), "")
+    """Prefer the first list of spans to the first empty list."""
+    empty_name = ""
+    for name in SPAN_COLUMN_NAMES:
+        if name in values:
+            if is_span_list(values[name]):
+                return name
+            if not empty_name and values[name] == []:
+                empty_name = name
+    return empty_name
 
 
 def _list_strings(value: object, column_name: str) -> list[str]:

@@ -132,7 +132,8 @@ class LabelSetReader(ExampleReader):
         return names if is_distinct and len(names) <= MAX_FLAG_COLUMNS else ()
 
     def _has_flags(self, values: Values) -> bool:
-        return any(str(values.get(name)).strip().lower() in _FLAGS for name in self._flag_columns)
+        names = values.keys() & self._flag_columns
+        return bool(names) and any(str(values[name]).strip().lower() in _FLAGS for name in names)
 
     def _read_flags(self, values: Values) -> tuple[int, ...]:
         flags = [_FLAGS.get(str(values.get(name)).strip().lower()) for name in self._flag_columns]
@@ -194,4 +195,8 @@ def get_single_label(values: Values, reader_version: int) -> object:
 
 
 def _list_label_columns(values: Values) -> list[str]:
-    return [name for name in ("labels", "label") if values.get(name) == [] or has_content(values.get(name))]
+    return [
+        name
+        for name in ("labels", "label")
+        if name in values and (values[name] == [] or has_content(values[name]))
+    ]

@@ -103,8 +103,9 @@ class PairScoreReader(PairReader):
         return RowSchema(SCORE_NAMES, PAIR_NAMES)
 
     def rate_row(self, values: Values) -> Fit:
-        name = _find_score_column(values)
-        if "text_pair" not in values or not has_content(value := values.get(name)):
+        if "text_pair" not in values or not has_content(
+            value := values.get(name := _find_score_column(values))
+        ):
             return Fit.NONE
         is_score = name != "label" or list_numbers(str(value).strip("[']"))
         return Fit.SPECIFIC if is_score and has_content(values["text_pair"]) else Fit.MISMATCH
@@ -216,7 +217,8 @@ class TranslationReader(PairReader):
 
     def _list_variants(self, values: Values) -> list[tuple[str, str]] | None:
         """Return the language tag and the text of each nonblank variant, if the row names languages."""
-        value = values.get("translation")
+        if (value := values.get("translation")) is None and self._language_columns.isdisjoint(values):
+            return None
         pairs: Iterable[tuple[str, object]] = [
             each for each in values.items() if each[0] in self._language_columns
         ]
