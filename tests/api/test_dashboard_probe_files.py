@@ -10,10 +10,14 @@ import msgspec
 import pytest
 
 import guildhall.api
+from guildhall.accounting.manifest import Task
 from guildhall.api.routes.probe_files import MAX_LINE_LENGTH, describe_probe_format, read_probe_file
+from guildhall.data.documents import Example
 from guildhall.data.probes import read_probe
 from guildhall.errors import InvalidInputError
 from guildhall.schemas.probe_files import ProbeFile
+from tests.data.ambiguous_files import encode_lines
+from tests.data.test_task_files import format_table
 from tests.support.chromium import launch_chromium, requires_chromium
 from tests.support.models import TEXT_SPEC
 from tests.support.task_kinds import MIXED_SPEC
@@ -28,6 +32,12 @@ READ_SCRIPT = """async ([name, encodedData, fileFormat]) => {
         throw error;
     });
 }"""
+
+SPAN = {"start": 0, "end": 3, "label": "drug"}
+SPAN_ROWS = [
+    {"text": "one", "spans": [SPAN | {"comment": "SECRET", "SECRET": None}]},
+    {"text": "SECRET", "spans": [SPAN | {"answer": "reject"}]},
+]
 
 pytestmark = requires_chromium
 
@@ -90,6 +100,22 @@ def parse_upload(upload, spec=TEXT_SPEC, has_own_labels=True):
         ("a.tsv", "source\ttarget\tid\none\teins\tSECRET\ntwo\tzwei\tSECRET\n", False),
         ("a.csv", "text,labels,id\none,\"['a', 'c']\",SECRET\n", False),
         ("a.jsonl", '{"tokens": ["take", "aspirin"], "ner_tags": ["O", "B-drug"], "id": "SECRET"}', False),
+        ("a.csv", "text,label\none,low\ntwo,low", True),
+        ("a.csv", "text,label,answer\none,low,accept\nSECRET,low,ignore\n", True),
+        ("a.csv", "id,text,notes\n1,one,Translation\n2,two,SECRET\n", False),
+        ("a.jsonl", encode_lines(*SPAN_ROWS), False),
+        (
+            "a.csv",
+            format_table(
+                [("text", "spans"), *((each["text"], json.dumps(each["spans"])) for each in SPAN_ROWS)]
+            ),
+            False,
+        ),
+        (
+            "a.jsonl",
+            encode_lines({"text": "one", "tokens": [{"text": "one", "by": "SECRET"}], "answer": "accept"}),
+            False,
+        ),
         ("a.conll", "-DOCSTART- O\n\ntake O\naspirin B-drug\n\n", False),
         ("a.txt", "The first text.\n\nThe second text.\n", False),
     ],
@@ -163,6 +189,21 @@ def test_table_in_any_dialect_is_refused_or_uploaded_as_it_was_written(read_uplo
         ("a.jsonl", '{"text": "one"}\n{"text": ', "Line 2 is not valid JSON"),
         ("a.jsonl", '{"text": "one"}\nnull', "Line 2 is not a JSON object"),
         ("a.json", '[{"data": {"text": "one"}}]', 'Line 1 has no column named "text"'),
+        ("a.csv", "Text\nbody;name\none;SECRET\n", "Line 2 may be a row of a table"),
+        ("a.csv", "type,text\nauthor,SECRET\ntext,label\none,low\n", "Line 3 names columns"),
+        ("a.csv", "id,text\n1,one\nid,email\n2,SECRET\n", "Line 3 names columns"),
+        ("a.csv", "label,text\nlow,one\nlow,cut wo", "No line break ends line 3"),
+        ("a.csv", "text,label\none,10\ntwo,1\nthree,1", "No line break ends line 4"),
+        ("a.txt", "one\ncut wo", "No line break ends line 2"),
+        ("a.csv", "text,label\n/data/upload/1/SECRET.txt,low\n", "Line 2 has the path of a file"),
+        (
+            "a.csv",
+            "text,spans\none,\"[{'start': 0, 'note': 'SECRET'}]\"\n",
+            "Line 2 has an object that is not JSON",
+        ),
+        ("a.csv", 'text,spans\r\n"a\r\nb c","[[3, 4, ""drug""]]"\r\n', "spans may count twice"),
+        ("a.jsonl", '{"translation": {"en": "a", "de": "b", "note": "SECRET"}}', "more than two languages"),
+        ("a.conll", "# SECRET\ntake O\n\n", "Line 1 seems to have further columns"),
         ("a.txt", "one\tSECRET\n", "Line 1 seems to have further columns"),
         ("a.conll", "take O\naspirin SECRET B-drug\n", "Line 2 seems to have further columns"),
     ],
@@ -186,6 +227,27 @@ def test_table_without_quoting_never_uploads_an_ignored_cell(read_upload):
         rows = [{"text": text, "label": "low", "name": "SECRET"} for text in texts]
         lines = [names, *([row[name] for name in names] for row in rows)]
         assert "SECRET" not in str(read_upload("a.csv", "\n".join(map(delimiter.join, lines))))
+
+
+def test_unknown_key_of_a_span_is_refused_without_its_name_or_value(read_upload):
+    content = encode_lines({"text": "one", "spans": [SPAN | {"SECRET": "SECRET"}]})
+    upload = read_upload("a.jsonl", content, MIXED_SPEC, has_own_labels=False)
+    assert "SECRET" not in upload["content"]
+    with pytest.raises(InvalidInputError, match="span 1 has an unknown key"):
+        parse_upload(upload, MIXED_SPEC, has_own_labels=False)
+
+
+def test_only_the_languages_of_the_task_are_uploaded(read_upload):
+    spec = msgspec.structs.replace(
+        MIXED_SPEC, tasks=(Task("memory", kind="pair-embedding", languages=("en", "de")),)
+    )
+    content = encode_lines({"translation": {"EN_gb": "one", "enm": "SECRET", "de": "eins", "note": "SECRET"}})
+    upload = read_upload("a.jsonl", content, spec, has_own_labels=False)
+    assert "SECRET" not in upload["content"]
+    assert parse_upload(upload, spec, has_own_labels=False) == (
+        [Example("one", "memory", text_pair="eins")],
+        0,
+    )
 
 
 def test_servers_error_names_the_line_of_the_users_file(read_upload):

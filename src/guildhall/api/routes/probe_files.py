@@ -9,9 +9,10 @@ from guildhall.accounting.manifest import ModelSpec
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
 from guildhall.api.routes.datasets import require_tokenizer
-from guildhall.data.annotations import REJECTING_ANSWERS
+from guildhall.data.annotations import FILE_PREFIXES, REJECTING_ANSWERS
 from guildhall.data.probes import MAX_PROBE_SAMPLES, get_probe_schema, read_probe
 from guildhall.data.rows import BASIC_SCHEMA, COLUMN_NAMES, QUALIFIER_NAMES
+from guildhall.data.spans import IGNORED_SPAN_KEYS, SPAN_KEYS
 from guildhall.errors import InvalidInputError
 from guildhall.schemas.probe_files import ProbeExamples, ProbeFile, ProbeFormat
 
@@ -38,11 +39,17 @@ def describe_probe_format(spec: ModelSpec, has_own_labels: bool) -> ProbeFormat:
         "conll": "conll" in schema.formats,
         "txt": spec.has_text_task and not has_own_labels,
     }
+    languages = [task.languages or () for task in spec.tasks if task.kind == "pair-embedding"]
     return ProbeFormat(
         formats=[name for name in is_readable if is_readable[name]],
         column_names=[*COLUMN_NAMES, *schema.column_names, *QUALIFIER_NAMES],
         text_names=[*schema.text_names, ("text",)],
-        values_by_name={} if "answer" in schema.column_names else {"answer": REJECTING_ANSWERS},
+        values_by_name={} if "answer" in schema.column_names else {"answer": ("accept",)},
+        rejecting_answers=REJECTING_ANSWERS,
+        span_keys=(*SPAN_KEYS, "choices"),
+        ignored_span_keys=IGNORED_SPAN_KEYS,
+        languages=sorted({tag for tags in languages for tag in tags}) if all(languages) else [],
+        file_prefixes=FILE_PREFIXES,
         folds_separators=schema != BASIC_SCHEMA,
         max_line_length=MAX_LINE_LENGTH,
         # The rest is for the other fields of the body.

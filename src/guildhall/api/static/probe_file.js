@@ -4,10 +4,15 @@
 
 import { InputError } from "./errors.js";
 import { formatInteger } from "./format.js";
+import { isRejected, selectKeys } from "./probe_cells.js";
 
 const MAX_FILE_BYTES = 64 << 20;
 const DELIMITERS = [",", ";", "\t", "|"];
 const MISSING_TEXTS = ["NULL", "NA"];
+// No row has such a name as its value in that column.
+const KEY_NAME_PATTERN = /^(label|task|(.*[ _.-])?(id|uuid))$/;
+const OTHER_DELIMITER_PATTERN = /\t|[,;|](?! )/;
+const SPAN_LIST_PATTERN = /^\s*\[\s*[[({]/;
 const COMMAND = "`guildhall skill register`";
 const READERS_BY_EXTENSION = new Map([
   ...["csv", "tsv"].map((extension) => [extension, readTable]),
@@ -38,8 +43,11 @@ export async function readProbeFile(file, fileFormat) {
   if (!readRows && !fileFormat.formats.includes(extension === "txt" ? "txt" : "conll")) {
     throw new InputError(`A .${extension} file cannot describe this skill. It needs a table with texts and labels.`);
   }
-  const text = await decodeFile(file);
-  const upload = readRows ? selectColumns(readRows(text, fileFormat), fileFormat) : readPlainText(text, extension);
+  const source = await decodeFile(file);
+  const text = source.replace(/\r\n?/g, "\n");
+  const upload = readRows
+    ? selectColumns(readRows(text, fileFormat, source.includes("\r\n")), fileFormat)
+    : readPlainText(text, extension);
   if (upload.content.trim() === "") throw new InputError("The file has no examples.");
   const longIndex = splitLines(upload.content).findIndex((line) => line.length > fileFormat.max_line_length);
   if (longIndex >= 0) {
@@ -63,7 +71,11 @@ async function decodeFile(file) {
   const text = new TextDecoder().decode(bytes);
   // Invalid bytes matter only in a column that is uploaded, but these indicate another type of file.
   if (text.includes("\0")) throw new InputError('The file is not UTF-8 text. Save it as "CSV UTF-8".');
-  return text.replace(/\r\n?/g, "\n");
+  return text;
+}
+
+function createUnterminatedError(lineNumber) {
+  return new InputError(`No line break ends line ${lineNumber}, so it may be incomplete. If it is whole, append one.`);
 }
 
 function requireUtf8(text, lineNumber) {
@@ -74,7 +86,9 @@ function readPlainText(text, extension) {
   const lines = splitLines(text);
   const isConll = extension !== "txt";
   // A .txt file can be a table too: the server reads a last column such as O or B-PER as tags.
-  const extraColumnPattern = isConll ? /\S\s+\S+\s+\S|^#\s+\S+\s*=/ : /\t|\S\s+\S+\s+(O|[BI]-\S+)\s*$/;
+  const extraColumnPattern = isConll
+    ? /\S\s+\S+\s+\S|^#(?!\S*\s+(O|[A-Z]-\S+)\s*$)/
+    : /\t|\S\s+\S+\s+(O|[BI]-\S+)\s*$/;
   lines.forEach((line, index) => {
     requireUtf8(line, index + 1);
     if (line.startsWith("-DOCSTART-") || !extraColumnPattern.test(line)) return;
@@ -83,6 +97,7 @@ function readPlainText(text, extension) {
       `Line ${index + 1} seems to have further columns. Each line must have ${expected}, or use ${COMMAND}.`,
     );
   });
+  if (lines.at(-1).trim() !== "") throw createUnterminatedError(lines.length);
   return { format: isConll ? "conll" : "txt", content: text, keptNames: [], omittedNames: [] };
 }
 
@@ -100,8 +115,12 @@ function selectColumns(rows, fileFormat) {
     const readNames = listReadNames(names, fileFormat);
     if (readNames === null) throw new InputError(`Line ${lineNumber} has no column named "text".`);
     const hasEffect = (name, value) => valuesByName.get(name)?.includes(foldCase(String(value))) ?? true;
-    const keptCells = cells.filter(([, value], index) => readNames.has(names[index]) && hasEffect(names[index], value));
     for (const [name] of cells) allNames.add(name);
+    const readCells = cells.map(([name, value], index) => [name, value, names[index]]);
+    if (readCells.some(([, value, name]) => readNames.has(name) && isRejected(name, value, fileFormat))) continue;
+    const keptCells = readCells
+      .filter(([, value, name]) => readNames.has(name) && hasEffect(name, value))
+      .map(([spelling, value, name]) => [spelling, selectKeys(name, value, fileFormat, lineNumber)]);
     for (const [name] of keptCells) keptNames.add(name);
     // Unlike an object, this keeps a repeated name for the server to refuse.
     lines[lineNumber - 1] =
@@ -142,7 +161,7 @@ function parseJson(text, location) {
   }
 }
 
-function* readTable(text, fileFormat) {
+function* readTable(text, fileFormat, hasCrlf) {
   const [headerLine] = text.match(/^.*/);
   const listNames = (delimiter) =>
     headerLine.split(delimiter).map((name) => normalizeName(name.replaceAll('"', ""), fileFormat));
@@ -151,7 +170,10 @@ function* readTable(text, fileFormat) {
   const delimiter = candidates.reduce((best, each) => (listNames(each).length > listNames(best).length ? each : best));
   const records = splitRecords(text, delimiter);
   const header = records.next().value.values;
-  const names = header.map(foldCase);
+  const names = header.map((name) => normalizeName(name, fileFormat));
+  const readNames = listReadNames(names, fileFormat) ?? new Set();
+  const textNames = [...readNames].filter((name) => !fileFormat.column_names.includes(name) || name === "text");
+  const lastCells = new Set();
   for (const { lineNumber, values, source } of records) {
     if (values.every((value) => value.trim() === "") || values.join() === header.join()) continue;
     if (values.length !== header.length) {
@@ -165,12 +187,35 @@ function* readTable(text, fileFormat) {
         `Line ${lineNumber} begins a quoted cell whose lines could be rows. Put each text on one line.`,
       );
     }
-    if (values.filter((value) => value && names.includes(foldCase(value))).length > 1) {
-      throw new InputError(`Line ${lineNumber} names columns again. Save each table in a file of its own.`);
+    const cellNames = values.map((value) => normalizeName(value, fileFormat));
+    const isName = (name, index) =>
+      name === names[index] ? KEY_NAME_PATTERN.test(name) : !readNames.has(names[index]) && textNames.includes(name);
+    if (cellNames.filter((name) => name && names.includes(name)).length > 1 || cellNames.some(isName)) {
+      throw new InputError(
+        `Line ${lineNumber} names columns again. Save each table in a file of its own, or use ${COMMAND}.`,
+      );
     }
+    if (names.filter(Boolean).length === 1 && !source.startsWith('"') && OTHER_DELIMITER_PATTERN.test(values[0])) {
+      throw new InputError(
+        `Line ${lineNumber} may be a row of a table, and line 1 its title. Remove the title, or quote each text.`,
+      );
+    }
+    if (hasCrlf && lines.length > 1 && values.some((value) => SPAN_LIST_PATTERN.test(value))) {
+      throw new InputError(`Line ${lineNumber} has line breaks that its spans may count twice. Use ${COMMAND}.`);
+    }
+    if (!source.endsWith("\n") && readNames.has(names.at(-1)) && !isWholeCell(names.at(-1), values.at(-1), lastCells)) {
+      throw createUnterminatedError(lineNumber);
+    }
+    lastCells.add(foldCase(values.at(-1)));
     if (MISSING_TEXTS.includes(values[names.indexOf("text")])) throw new InputError(`Line ${lineNumber} has no text.`);
     yield { lineNumber, cells: values.map((value, index) => [header[index], value]) };
   }
+}
+
+// A cell without a terminator may be cut. Only the earlier rows show which labels and tasks exist.
+function isWholeCell(name, value, earlierCells) {
+  const matches = [...earlierCells].filter((each) => each.startsWith(foldCase(value)));
+  return ["label", "task"].includes(name) && matches.length === 1 && matches[0] === foldCase(value);
 }
 
 // RFC 4180, as spreadsheets write it.
