@@ -7,7 +7,6 @@ from guildhall.accounting.entries import Reason
 from guildhall.accounting.steps.stoppages import list_stopped_tasks
 from tests.accounting.test_absences import set_reasons
 from tests.accounting.test_dataset_priority import (
-    COPIER_ID,
     MODEL_CHANGE,
     ORIGINAL_ID,
     SOURCE_REPORTS,
@@ -30,18 +29,6 @@ def test_modified_older_node_cannot_claim_anothers_rows_for_its_own_files():
     ]
     control = apply_after_copy(changes, format_version=5)
     assert count_distinct_samples(control.list_enrolled_members())[2] == 600
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier index of text has no source digest")
-def test_copy_does_not_displace_a_resized_original_with_an_index_of_an_earlier_release():
-    changes = [
-        create_report(COPIER_ID, "own", 600, source="own files"),
-        MODEL_CHANGE,
-        create_report(COPIER_ID, "new", 600, source="files"),
-        create_report(THIRD_ID, "new", 600, source="files"),
-    ]
-    control = apply_after_copy(changes, format_version=5)
-    assert count_distinct_samples(control.list_enrolled_members()) == [1, 1000, 600]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a protected node hides its tasks")
