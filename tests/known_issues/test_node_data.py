@@ -1,8 +1,16 @@
-"""Damage that leaves a well-formed CSV file. See docs/data.md."""
+"""Changes of data files that a node cannot see, or sees late. See docs/data.md."""
+
+import gzip
 
 import pytest
 
+from guildhall.data import file_dataset
+from guildhall.data.index import file_scan
+from guildhall.data.paths import list_data_files
+from guildhall.data.sources import DatasetChangedError
+from tests.data.ambiguous_files import encode_parquet
 from tests.data.test_dialects import read_texts
+from tests.data.test_file_dataset import EXAMPLES, encode_lines, open_files
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are an undamaged file")
@@ -17,3 +25,21 @@ from tests.data.test_dialects import read_texts
 def test_row_that_was_appended_to_a_cut_line_is_left_out(tmp_path, content):
     (path := tmp_path / "rows.csv").write_text(content)
     assert read_texts(path, "rfc4180") == ["first"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a visit cannot read a whole archive")
+def test_visit_notices_an_edit_of_a_compressed_file_that_also_grows(tmp_path, monkeypatch):
+    for module in file_dataset, file_scan:
+        monkeypatch.setattr(module, "TAIL_BYTES", 16)
+    streams = [gzip.compress(encode_lines([each]), compresslevel=0, mtime=0) for each in EXAMPLES[:4]]
+    (path := tmp_path / "rows.jsonl.gz").write_bytes(streams[0] + streams[1])
+    dataset = open_files(path)
+    path.write_bytes(streams[2] + streams[1] + streams[3])
+    with pytest.raises(DatasetChangedError):
+        dataset.read_batch(range(1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the log identifies a Delta Lake table")
+def test_file_that_was_moved_out_of_a_delta_lake_table_is_refused(tmp_path):
+    (tmp_path / "part-00000-c000.snappy.parquet").write_bytes(encode_parquet([{"text": "deleted"}], {}))
+    assert not list_data_files([tmp_path]).files
