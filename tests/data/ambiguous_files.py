@@ -135,8 +135,12 @@ CASES = {
     ),
     "title without a header": Case(
         (ARCHIVE,),
-        {"a.csv": "Text\nbody;notes\nfirst;secret\nsecond;secret\n"},
-        ["line 1 could be a header with one column, or the title of a table"],
+        {
+            "a.csv": "Text\nbody;notes\nfirst;secret\nsecond;secret\n",
+            "b.csv": "Text\nbody; notes\nfirst; secret\n",
+            "c.csv": "Text\nid;body;notes\n1; first;secret\n",
+        },
+        ["line 1 could be a header with one column, or the title of a table"] * 3,
     ),
     "row under an unknown header": Case(
         (ARCHIVE,),

@@ -93,14 +93,16 @@ def _list_candidates(lines: list[bytes], delimiters: str, schema: RowSchema) -> 
 
 
 def _is_title(candidate: _Candidate, lines: list[bytes]) -> bool:
-    """Return whether candidate has one cell, but most lines after it have one larger number of cells."""
+    """Return whether candidate has one cell, but the lines after it could be a table with several."""
     if len(normalize_names(candidate.cells)) > 1:
         return False
+    lines = lines[candidate.line_index + candidate.line_count :]
     for delimiter in DELIMITERS:
-        rows = _split_lines(lines[candidate.line_index + candidate.line_count :], delimiter)
-        for cell_count, row_count in collections.Counter(map(len, rows)).most_common(1):
-            if cell_count > 1 and 2 * row_count > len(rows) and any(any(row[1:]) for row in rows):
-                return True
+        rows, padded_rows = (_split_lines(lines, delimiter, is_padded) for is_padded in (False, True))
+        has_several_cells = 2 * sum(len(row) > 1 for row in rows) > len(rows)
+        has_equal_counts = len(padded_rows) > 1 and len(set(map(len, padded_rows))) == 1
+        if (has_several_cells or has_equal_counts) and any(any(row[1:]) for row in padded_rows):
+            return True
     return False
 
 
@@ -124,12 +126,15 @@ def _require_no_other_header(header: _Candidate, later: Iterator[_Candidate], li
             )
 
 
-def _split_lines(lines: list[bytes], delimiter: str) -> list[list[str]]:
-    """Return the nonblank rows. An escaped delimiter is text, and so is punctuation before a space."""
+def _split_lines(lines: list[bytes], delimiter: str, is_padded: bool = False) -> list[list[str]]:
+    """Return the nonblank rows. An escaped delimiter is text, as is one before a space unless is_padded."""
     texts = (decode_line(line).replace(f"\\{delimiter}", " ") for line in lines)
-    if delimiter != "\t":
+    if delimiter != "\t" and not is_padded:
         texts = (text.replace(f"{delimiter} ", " ") for text in texts)
-    rows = ([cell.strip() for cell in row] for row in csv.reader(texts, delimiter=delimiter))
+    rows = (
+        [cell.strip() for cell in row]
+        for row in csv.reader(texts, delimiter=delimiter, skipinitialspace=True)
+    )
     return list(filter(any, rows))
 
 

@@ -11,7 +11,7 @@ const DELIMITERS = [",", ";", "\t", "|"];
 const MISSING_TEXTS = ["NULL", "NA"];
 // No row has such a name as its value in that column.
 const KEY_NAME_PATTERN = /^(label|task|(.*[ _.-])?(id|uuid))$/;
-const OTHER_DELIMITER_PATTERN = /\t|[,;|](?! )/;
+const OTHER_DELIMITER_PATTERN = /[\t,;|]/;
 const SPAN_LIST_PATTERN = /^\s*\[\s*[[({]/;
 const COMMAND = "`guildhall skill register`";
 const READERS_BY_EXTENSION = new Map([
