@@ -199,3 +199,8 @@ def test_configuration_has_the_keys_that_transformers_4_reads(tmp_path, model_ty
     assert exported.rope_parameters == base.rope_parameters
     tokenizer_settings = json.loads((export / "tokenizer_config.json").read_text())
     assert tokenizer_settings["tokenizer_class"] == "PreTrainedTokenizerFast"
+
+
+def test_exported_code_imports_nothing_from_guildhall(export):
+    sources = [path.read_text() for path in export.rglob("*.py")]
+    assert sources and not any("from guildhall." in each or "import guildhall" in each for each in sources)

@@ -1,6 +1,6 @@
 """Modules of sentence-transformers that give a long text the mean direction of its samples.
 
-Exports contain a copy of this file, which must therefore import nothing from guildhall.
+Exports contain a copy of this file, which may therefore import only splitting_guildhall from guildhall.
 """
 
 from typing import Any
@@ -8,7 +8,7 @@ from typing import Any
 import torch
 from sentence_transformers.models import Module, Transformer
 
-from .splitting_guildhall import TextSplitter
+from guildhall.models.splitting_guildhall import TextSplitter
 
 
 class SplittingTransformer(Transformer):  # type: ignore[misc]

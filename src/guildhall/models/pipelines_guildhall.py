@@ -1,6 +1,6 @@
 """Pipelines of transformers that predict what `guildhall model predict` does, for a text of any length.
 
-Exports contain a copy of this file, which must therefore import nothing from guildhall.
+Exports contain a copy of this file, which may therefore import only splitting_guildhall from guildhall.
 """
 
 import functools
@@ -10,7 +10,7 @@ import torch
 from torch import Tensor
 from transformers import FillMaskPipeline, Pipeline, TextClassificationPipeline
 
-from .splitting_guildhall import TextSplitter
+from guildhall.models.splitting_guildhall import TextSplitter
 
 
 class SplittingPipeline(Pipeline):  # type: ignore[misc]

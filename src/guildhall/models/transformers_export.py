@@ -2,7 +2,6 @@
 
 import copy
 import functools
-import shutil
 import urllib.parse
 from pathlib import Path
 from typing import Any, cast
@@ -242,4 +241,5 @@ def _add_pipeline(directory: Path, class_name: str, model_class_name: str, *task
 
 def _copy_source_files(directory: Path, file_name: str) -> None:
     for name in (file_name, "splitting_guildhall.py"):
-        shutil.copyfile(Path(__file__).with_name(name), directory / name)
+        source = Path(__file__).with_name(name).read_bytes()
+        (directory / name).write_bytes(source.replace(b"from guildhall.models.", b"from ."))
