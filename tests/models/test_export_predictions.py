@@ -1,6 +1,7 @@
 """An export predicts in transformers what `model predict` does, or fails with a clear error."""
 
 import json
+import re
 
 import numpy as np
 import pytest
@@ -203,4 +204,4 @@ def test_configuration_has_the_keys_that_transformers_4_reads(tmp_path, model_ty
 
 def test_exported_code_imports_nothing_from_guildhall(export):
     sources = [path.read_text() for path in export.rglob("*.py")]
-    assert sources and not any("from guildhall." in each or "import guildhall" in each for each in sources)
+    assert sources and not any(re.search(r"(?m)^ *(from|import) guildhall", each) for each in sources)
