@@ -30,4 +30,12 @@ The second column also has the other changes of its day, such as those to the la
 
 We expected a small loss, and found none: 11 of the 12 runs are better. We did not isolate the reason.
 
-All expensive probes are now evaluated in the same steps, so those steps are longer and the others shorter.
+All expensive probes are now evaluated in the same steps, so those steps are longer and the others shorter. On a local cluster of ten members, eight had their own probe of 1,024 examples, and half were protected.
+Both schedules ran alternately on five cores of a busy machine, over 64 steps each, and neither skipped a healthy member.
+
+| | With offsets | Without |
+| --- | --- | --- |
+| Steps per second | 3.63, 3.54, 3.65 | 3.60, 4.23, 3.73 |
+| Longest step, in seconds | 0.58, 0.45, 0.44 | 1.31, 0.78, 0.94 |
+
+The longest step grows with the number of such members and with their interval. We did not measure hundreds of them.
