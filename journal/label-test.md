@@ -1,5 +1,7 @@
 # The label test
 
+[A later entry](label-test-limits.md) changed the threshold and the treatment of joiners.
+
 ## Problem
 
 The agreement test compared a sample's activations with class means. A protected node sends none, so its [random labels earned up to 120%](bugs/protected-random-labels-paid.md) after convergence.

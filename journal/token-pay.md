@@ -58,6 +58,8 @@ The first scored 1.2 times as much per sample as the others' mean, and earned 1.
 
 ## What remains
 
+This was the state of release 0.5.0. [Reported lengths](reported-lengths.md) and [patches of the tables](bugs/pay-rules-limit-members.md) followed.
+
 - Both values need the operator, and count only from the next month. A cooperative file sets them for the first.
 - Without tasks, a long sample earns less than its multiple while the model learns, because the norm limit counts samples.
 - After convergence, scores support any length, as they do any verified size.

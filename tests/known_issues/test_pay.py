@@ -21,11 +21,18 @@ from guildhall.learning.validation_pool import combine_parts, split_draw
 from guildhall.models.factory import build_model
 from guildhall.protection.key_streams import SEED_BYTES
 from guildhall.protection.projections import RandomRows, estimate_norm
+from tests.accounting import test_dataset_priority as priority
 from tests.accounting.test_continuity import MAX_PERCENT_PER_STEP
 from tests.accounting.test_discounts import History
 from tests.learning import test_passes as passes
 from tests.learning.test_inspection import read_rows
-from tests.learning.test_label_evidence import RANDOM_LEVEL, RANDOM_SCORE, collect_evidence, compute_fractions
+from tests.learning.test_label_evidence import (
+    RANDOM_LEVEL,
+    RANDOM_SCORE,
+    collect_evidence,
+    collect_head_evidence,
+    compute_fractions,
+)
 from tests.support.models import create_small_spec
 from tests.support.random_steps import create_step, get_percentages, settle_months
 
@@ -109,6 +116,24 @@ def test_updates_of_a_protected_newcomer_are_not_shrunk_for_its_new_rows():
 def test_unseen_labels_that_score_a_little_above_random_ones_are_not_wrong():
     entries = collect_evidence(label_product=[RANDOM_LEVEL], score=RANDOM_SCORE + 100)
     assert compute_fractions(entries) < 0.4
+
+
+def test_random_labels_of_a_task_that_the_model_has_not_learned_are_found():
+    entries, _ = collect_head_evidence([4000, 0], [0, 0], member_tasks=[0, 1], are_wrong=[0, 1])
+    assert compute_fractions(entries)[1] > 0.5
+
+
+def test_older_node_that_claims_anothers_rows_gains_no_priority_in_the_test_for_repeats():
+    changes = [
+        priority.create_report(priority.ORIGINAL_ID, "order:set", source="older files"),
+        *priority.SOURCE_REPORTS,
+        *priority.CLAIMS["after the owner's update"],
+    ]
+    control = priority.apply_after_copy(changes, format_version=6)
+    owner, claimant = (
+        priority.get_row_priority(control, key) for key in (priority.THIRD_ID, priority.ORIGINAL_ID)
+    )
+    assert owner < claimant
 
 
 def test_one_of_two_members_gains_at_most_15_percent_by_training_alone():

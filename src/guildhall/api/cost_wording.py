@@ -65,7 +65,7 @@ _WORDING = {
         "Discount for labels that do not fit their texts, or for text of random words",
         "Check and correct your labels and texts.",
     ),
-    "repeats": ("Discount for repeated rows", "Remove repeated and nearly identical rows."),
+    "repeats": ("Discount for repeated rows", "Remove repeated rows."),
     "memorized_rows": (
         "Rows that the model already knows, so that they hardly change it",
         "Remove repeated rows, and add new ones.",
