@@ -7,6 +7,7 @@ from guildhall.accounting.manifest import Task
 from guildhall.accounting.records import decode_record
 from guildhall.accounting.steps.verification import verify_entries
 from guildhall.errors import ConflictError, IntegrityError, InvalidInputError
+from guildhall.ledger.control.admission import normalize_change
 from tests.accounting.test_control import apply_changes
 from tests.support.replica_chain import Chain
 
@@ -75,14 +76,32 @@ def test_confirmation_needs_the_owner_to_register_an_outdated_skill_again():
         apply_changes(control, [confirmation])
     with pytest.raises(InvalidInputError, match="no probe to carry over"):
         apply_changes(control, [create_change()])
-    for owner_id in (None, "member-1"):
-        with pytest.raises(ConflictError, match="immutable"):
-            apply_changes(control, [replace(SKILL, owner_id=owner_id)])
+    with pytest.raises(ConflictError, match="immutable"):
+        apply_changes(control, [replace(SKILL, owner_id=None)])
+    assert (
+        apply_changes(control, [replace(SKILL, owner_id="member-1")]).skills["own"] == control.skills["own"]
+    )
     control = apply_changes(control, [SKILL])
     assert control.members[MEMBER_ID].withholding_reason
     assert not apply_changes(control, [confirmation]).members[MEMBER_ID].withholding_reason
     with pytest.raises(ConflictError, match="immutable"):
         apply_changes(control, [SKILL])
+
+
+def test_members_with_one_skill_name_keep_their_own_probes():
+    rules, other_skill = (profiles.MaxSkillGain("own"),), replace(SKILL, owner_id="member-1", probe="e" * 64)
+    edit, change = (
+        events.ProfileEdited("member-1", 1, rules),
+        create_change(probes={"own@member-1": "f" * 64}),
+    )
+    with pytest.raises(InvalidInputError, match="not registered"):
+        apply_after_rule(rules[0], edit)
+    control = apply_changes(apply_after_rule(rules[0], other_skill), [edit])
+    assert control.get_probes(MEMBER_ID, rules) == {"own": SKILL.probe}
+    assert control.get_probes("member-1", rules) == {"own": other_skill.probe}
+    control = apply_changes(control, [normalize_change(change)])
+    assert control.get_probes("member-1", rules) == {"own": "f" * 64}
+    assert [control.members[each].needs_confirmation for each in (MEMBER_ID, "member-1")] == [True, False]
 
 
 def test_change_of_the_currency_is_refused():

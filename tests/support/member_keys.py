@@ -25,7 +25,9 @@ def create_registration(key, control):
 
 def create_signed_edit(key, control, rules):
     version = control.get_member(key.member_id).profile.version + 1
-    signed = sign_state(key, control, "edit", version=version, rules=rules, probes=control.get_probes(rules))
+    signed = sign_state(
+        key, control, "edit", version=version, rules=rules, probes=control.get_probes(key.member_id, rules)
+    )
     return events.ProfileEdited(key.member_id, version, rules, signed)
 
 

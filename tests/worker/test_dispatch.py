@@ -92,6 +92,7 @@ def test_last_probe_starts_its_member_before_the_remaining_ones():
         probe = asyncio.get_running_loop().create_future()
         requests = ShareRequests.__new__(ShareRequests)
         requests._receive_probe = lambda _: probe
+        requests._plan = Mock(control=Mock(resolve_rules=lambda member: member.profile.rules))
         cable = replace(CABLE, profile=replace(CABLE.profile, rules=(MaxSkillGain("risk", 0.0),)))
 
         def prepare_visit(*_):

@@ -19,9 +19,9 @@ MIN_RELIABLE_UPDATE_COUNT = 25
 
 def create_report(trial: Trial, view: LedgerView, member: Member, now: float) -> TrialReport:
     control = view.control
-    interval = compute_profile_interval(control, trial.rules)
+    interval = compute_profile_interval(control, control.resolve_rules(member, trial.rules))
     step_fraction = min(
-        Fraction(1), Fraction(compute_profile_interval(control, member.profile.rules), interval)
+        Fraction(1), Fraction(compute_profile_interval(control, control.resolve_rules(member)), interval)
     )
     vetoed_count = sum(trial.vetoed_counts.values())
     kept_pay = None

@@ -79,7 +79,7 @@ def preview_file(
     _print_coverage(preview)
     if preview.evaluated_count:
         _print_cost(preview, draft)
-    _print_period(profile_edits.get_contribution_period(client, draft.rules))
+    _print_period(profile_edits.get_contribution_period(client, draft.rules, draft.member_id))
 
 
 @app.command("apply")
@@ -128,7 +128,7 @@ def show_leakage(client: Client, member_id: MemberOption = None, as_json: JsonOp
         _print_held_out_gains(held_out.gains)
     else:
         print(f"The step before model version {held_out.model_version} used no projected rule of yours.")
-    if _has_skill_without_task(client, client.get_profile(member_id).rules):
+    if _has_skill_without_task(client, member_id, client.get_profile(member_id).rules):
         _print_related_tasks(client, member_id)
 
 
@@ -171,16 +171,17 @@ def _print_receipt(client: Client, receipt: Receipt, as_json: bool) -> None:
     else:
         print(describe_missing_keys(receipt.member_id))
     _print_period(receipt.contribution_period)
-    if _has_skill_without_task(client, receipt.rules):
+    if _has_skill_without_task(client, receipt.member_id, receipt.rules):
         print(
             "A task's own predictions can become a score for a skill without a task. Once the model has "
             "trained, `guildhall profile leakage` names the tasks that you must exclude to prevent that."
         )
 
 
-def _has_skill_without_task(client: Client, rules: Rules) -> bool:
+def _has_skill_without_task(client: Client, member_id: str, rules: Rules) -> bool:
     names = get_skill_names(rules)
-    return bool(names) and any(skill.labels for skill in client.list_skills() if skill.name in names)
+    skills = profile_edits.list_usable_skills(client, member_id) if names else ()
+    return any(skill.labels for skill in skills if skill.name in names)
 
 
 def _print_related_tasks(client: Client, member_id: str) -> None:

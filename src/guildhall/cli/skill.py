@@ -23,7 +23,7 @@ app = typer.Typer(add_completion=False, no_args_is_help=True, help="Register, ve
 @pass_client
 def register_skill(
     client: Client,
-    name: Annotated[str, typer.Argument(help="Unique in the cooperative, and permanent.")],
+    name: Annotated[str, typer.Argument(help="Permanent, and unlike your other skills and the operator's.")],
     examples_file: Annotated[Path, typer.Argument(help="Examples in any format of training data.")],
     allow_small_probe: Annotated[
         bool,

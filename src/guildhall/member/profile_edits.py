@@ -18,6 +18,7 @@ from guildhall.accounting.steps.schedule import compute_profile_interval
 from guildhall.client import Client
 from guildhall.errors import ConflictError, InvalidInputError, UnavailableError
 from guildhall.member.profile_file import ProfileDraft
+from guildhall.schemas import Skill
 
 POLL_INTERVAL_SECONDS = 0.1
 DEFAULT_TIMEOUT_SECONDS = 600.0
@@ -53,25 +54,34 @@ def get_receipt(client: Client, member_id: str, version: int | None = None) -> R
         version=profile.version,
         effective_step=profile.effective_step,
         rules=profile.rules,
-        probes={skill.name: skill.probe for skill in client.list_skills() if skill.name in skill_names},
-        contribution_period=get_contribution_period(client, profile.rules),
+        probes={
+            each.name: each.probe
+            for each in list_usable_skills(client, member_id)
+            if each.name in skill_names
+        },
+        contribution_period=get_contribution_period(client, profile.rules, member_id),
         recovery_key=client.get_signing_context(member_id).recovery_key,
     )
 
 
 def validate_draft(client: Client, draft: ProfileDraft) -> None:
     """Raise the InvalidInputError with which the service would refuse the draft's rules."""
-    validate_rules(_get_visible_state(client), draft.member_id, draft.rules)
+    validate_rules(_get_visible_state(client, draft.member_id), draft.member_id, draft.rules)
 
 
-def get_contribution_period(client: Client, rules: Rules) -> int:
+def get_contribution_period(client: Client, rules: Rules, member_id: str | None = None) -> int:
     """Return N such that valid rules let their member contribute in one of every N steps."""
-    return compute_profile_interval(_get_visible_state(client), rules)
+    return compute_profile_interval(_get_visible_state(client, member_id), rules)
 
 
-def _get_visible_state(client: Client) -> ControlState:
+def list_usable_skills(client: Client, member_id: str | None) -> list[Skill]:
+    """An operator or auditor also sees other members' skills, which can have the same names."""
+    return [each for each in client.list_skills() if not member_id or each.owner_id in (None, member_id)]
+
+
+def _get_visible_state(client: Client, member_id: str | None) -> ControlState:
     cooperative = client.get_cooperative()
-    listed_skills = client.list_skills()
+    listed_skills = list_usable_skills(client, member_id)
     skills = msgspec.convert(listed_skills, list[SkillRegistered], from_attributes=True)
     return ControlState(
         sequence=0,

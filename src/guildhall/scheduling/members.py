@@ -49,7 +49,7 @@ class MemberTable:
             self.quotas[self.allocation.member_indexes] = list(self.allocation.quotas.values())
         self.members = list(control.members.values())
         for member in changed_members:
-            index, rules = member.index, member.profile.rules
+            index, rules = member.index, control.resolve_rules(member)
             is_visited = find_reason_without_visit(control, member, 0) in (Reason.NONE, Reason.PROFILE_COST)
             self.intervals[index] = is_visited * compute_profile_interval(control, rules)
             self.rule_counts[index] = len(rules)

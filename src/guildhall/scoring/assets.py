@@ -31,7 +31,9 @@ def create_asset_loader(get_asset: Callable[[str], Awaitable[bytes]], arena: Are
 
 async def preload_assets(load_asset: AssetLoader, control: ControlState) -> None:
     """Load what a step that pins control will need. That step repeats and reports any failed load."""
-    skills = {name for member in control.members.values() for name in get_skill_names(member.profile.rules)}
+    skills = get_skill_names(
+        rule for each in control.members.values() for rule in control.resolve_rules(each)
+    )
     probes = [skill.probe for name, skill in control.skills.items() if name in skills]
     digests = [control.validation_set, control.held_out_set, *probes[:MAX_PRELOADED_PROBES]]
     await asyncio.gather(*(load_asset(digest) for digest in digests if digest), return_exceptions=True)

@@ -36,7 +36,8 @@ class HostProbes:
     ) -> SharedProbe | None:
         """Return None if the probe cannot be evaluated, which blocks the updates of members that name skill.
 
-        skill is a result of get_probe_name. A projection needs the exact gradient, so its part has no owner.
+        skill is a result of get_probe_name for a resolved rule. A projection needs the exact gradient, so its
+        part has no owner.
         owner is from ProbeExchange.assign_owners. It must call this even if none of its members names skill.
         The evaluation is divided into at least job_count jobs, if the probe has enough samples.
         """

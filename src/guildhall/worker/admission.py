@@ -80,7 +80,9 @@ class AgentAdmission:
                     return [Reject(session.link, reason)]
                 member = control.members[session.peer.member_id]
                 rules = member.profile.rules
-                claim = ClaimedProfile(rules, control.get_probes(rules), member.signed_profile)
+                claim = ClaimedProfile(
+                    rules, control.get_probes(member.member_id, rules), member.signed_profile
+                )
                 route = replace(route, profile=claim)
             return [Send(session.link, replace(route, session_keys=session_keys))]
         node = session.find_node(control) if control else None
@@ -193,7 +195,7 @@ def _can_meet_demand(session: AgentSession, control: ControlState, message: Upda
             for demands, count in zip((protected, others), minimums.get(member.index, (1, 1)), strict=True):
                 if count:
                     demands[member.index] = MemberDemand(
-                        count, 0, trains_encoder(control, member.profile.rules)
+                        count, 0, trains_encoder(control, member.member_id, member.profile.rules)
                     )
     unmet_indexes = find_unmet_demands(protected)
     if is_protected:

@@ -1,13 +1,13 @@
 """Sends protected nodes the parent model and the requests of one step."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Iterable
 from typing import cast
 
 from msgspec.structs import replace
 
 from guildhall.accounting.control.state import Member
-from guildhall.accounting.profiles import get_probe_names, get_probe_skill
+from guildhall.accounting.profiles import SkillRule, get_probe_name, get_probe_skill
 from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.backends.selection import get_backend
 from guildhall.models.flat import FlatModel
@@ -32,9 +32,9 @@ class ShareRequests:
         self._models = models
         self._backend = get_backend(model).description
         self._receive_probe = receive_probe
-        # By member index.
-        self._skills: dict[int, Set[str]] = {}
-        # By probe name. A result is None if the evaluation failed.
+        # By member index, and by the member's name of a probe: the name with the skill's key.
+        self._skills: dict[int, dict[str, str]] = {}
+        # By the latter name. A result is None if the evaluation failed.
         self._probes: dict[str, asyncio.Future[EvaluatedProbe | None]] = {}
 
     def send_model(self, session: AgentSession) -> None:
@@ -43,20 +43,27 @@ class ShareRequests:
 
     def request_probes(self, members: Iterable[Member]) -> Iterable[asyncio.Future[EvaluatedProbe | None]]:
         """Call this before the methods below."""
-        self._skills = {member.index: get_probe_names(member.profile.rules) for member in members}
-        self._probes = {
-            skill: self._receive_probe(skill) for skill in sorted(set().union(*self._skills.values()))
-        }
+        self._skills = {member.index: self._map_probe_names(member) for member in members}
+        names = {name for skills in self._skills.values() for name in skills.values()}
+        self._probes = {name: self._receive_probe(name) for name in sorted(names)}
         return self._probes.values()
 
+    def _map_probe_names(self, member: Member) -> dict[str, str]:
+        pairs = zip(member.profile.rules, self._plan.control.resolve_rules(member), strict=True)
+        return {
+            get_probe_name(rule): get_probe_name(cast(SkillRule, resolved))
+            for rule, resolved in pairs
+            if isinstance(rule, SkillRule)
+        }
+
     def has_probes(self, member: Member) -> bool:
-        return all(self._probes[skill].done() for skill in self._skills[member.index])
+        return all(self._probes[skill].done() for skill in self._skills[member.index].values())
 
     def send_request(self, attempt: ShareAttempt, skill_totals: MemberTotals) -> None:
         request, session = attempt.request, attempt.session
         index, message, policy = request.member.index, self._plan.message, self._plan.control.policy
-        skills = sorted(self._skills[index])
-        probes = {skill: probe for skill in skills if (probe := self._probes[skill].result())}
+        skills = sorted(self._skills[index].items())
+        probes = {skill: probe for skill, key in skills if (probe := self._probes[key].result())}
         digests = {skill: request.profile.probes[get_probe_skill(skill)] for skill in probes}
         for skill, digest in digests.items():
             if digest in session.probe_digests:

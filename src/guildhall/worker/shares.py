@@ -134,7 +134,7 @@ class ShareCollector:
             discount=self._plan.discounts[member.index],
             min_member_count=min_member_count,
             projection_key=self._control.compute_projection_key(member),
-            trains_encoder=trains_encoder(self._control, member.profile.rules),
+            trains_encoder=trains_encoder(self._control, member.member_id, member.profile.rules),
         )
         self._unsent_shares.append(_ReceivedShare(share, context, reply.sealed_seed, row_count, verdict))
         if len(self._unsent_shares) >= compute_group_size(len(share)):

@@ -14,7 +14,8 @@ from msgspec.structs import replace
 
 from guildhall.accounting.control.state import ControlState, Member
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Status
-from guildhall.accounting.profiles import Rules, get_skill_names, list_projected_rules, list_total_rules
+from guildhall.accounting.profiles import get_skill_names, list_total_rules
+from guildhall.accounting.steps.member_counts import trains_encoder
 from guildhall.accounting.steps.skill_totals import MemberTotals
 from guildhall.config import Disclosure
 from guildhall.dataplane.arena import Shared
@@ -150,11 +151,12 @@ class TrialRunner:
         if isinstance(attempt, ShareAttempt) and not attempt.session.hello.allows_trials:
             return None
         # The step may have begun before a skill was registered.
-        if not (skills := get_skill_names(local.trial.rules)) <= control.skills.keys():
+        skills = get_skill_names(control.resolve_rules(member, local.trial.rules))
+        if not skills <= control.skills.keys():
             return None
         if skills.intersection(control.outdated_skills):
             return self._change_trial(member, local, Trial.add_failure)
-        digests = control.get_probes(local.trial.rules)
+        digests = control.get_probes(member.member_id, local.trial.rules)
         if missing_digests := set(digests.values()) - local.probes.keys():
             return self._load_probes(local, missing_digests)
         # A total that is in force would continue under the draft.
@@ -238,7 +240,8 @@ class TrialRunner:
             draft_score, first_order_score = score.score, score.first_order_score
             if update is not None:
                 first_order_score = -SCORE_UNITS_PER_LOSS * compute_dot_product(gradient.gradient, update)
-            if _omits_encoder(control, query.rules) and not _omits_encoder(control, member.profile.rules):
+            has_encoder_part = functools.partial(trains_encoder, control, member.member_id)
+            if has_encoder_part(member.profile.rules) and not has_encoder_part(query.rules):
                 fraction = estimate_encoder_fraction(gradient, self._model.encoder_parameter_count)
                 draft_score, first_order_score = remove_score_fraction(
                     draft_score, first_order_score, fraction
@@ -276,11 +279,6 @@ def _copy_gradient(step: StepResults) -> StepGradient:
     evaluation.verify()
     step.parent.verify()
     return gradient
-
-
-def _omits_encoder(control: ControlState, rules: Rules) -> bool:
-    """See DirectionBuilder.create_direction."""
-    return any(control.skills[rule.skill].labels for rule in list_projected_rules(rules))
 
 
 async def _finish_work(work: Awaitable[None], member: Member) -> None:

@@ -38,8 +38,9 @@ class ModelChanged(BaseChange, frozen=True, kw_only=True):
     manifest: Manifest
     validation_set: Sha256
     held_out_set: Sha256 | None
-    # By skill: the same samples, encoded for the new model. Every other skill becomes outdated.
-    probes: dict[Identifier, Sha256]
+    # By ControlState.get_skill_key: the same samples, encoded for the new model. Every other skill becomes
+    # outdated.
+    probes: dict[str, Sha256]
     # Whether the base model and its options are unchanged, and every trained parameter was carried over.
     keeps_weights: bool
 

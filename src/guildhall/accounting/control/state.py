@@ -27,6 +27,7 @@ from guildhall.accounting.profiles import (
     MaxSkillLoss,
     Profile,
     Rule,
+    Rules,
     SkillRule,
     compute_projection_key,
     describe_rules,
@@ -141,6 +142,7 @@ class ControlState(Struct, frozen=True, kw_only=True):
     # In index order, departed members included.
     members: dict[str, Member] = {}
     node_count: int = 0
+    # By name, or by NAME@OWNER if another member had that name first. Read it through get_skill_key.
     skills: dict[str, events.SkillRegistered] = {}
     # The tokens that are neither revoked nor suspended, by SHA-256.
     tokens: dict[str, events.TokenIssued] = {}
@@ -206,13 +208,30 @@ class ControlState(Struct, frozen=True, kw_only=True):
         first_version = max((version for version in end_versions if version <= model_version), default=0)
         return (self.find_earlier_model(model_version) or self).manifest, first_version
 
-    def get_probes(self, rules: Sequence[Rule]) -> dict[str, str]:
-        """Return the SHA-256 of the probe of each skill that rules name."""
-        return {name: self.skills[name].probe for name in sorted(get_skill_names(rules))}
+    def get_skill_key(self, member_id: str | None, name: str) -> str:
+        """Return the key in skills of what member_id calls name. That skill need not exist."""
+        skill = self.skills.get(name)
+        is_foreign = skill and member_id and skill.owner_id not in (None, member_id)
+        return f"{name}@{member_id}" if is_foreign else name
+
+    def resolve_rules(self, member: Member, rules: Rules | None = None) -> Rules:
+        """Return rules, by default member's own, with each skill's key in place of its name."""
+        return tuple(
+            replace(rule, skill=key)
+            if isinstance(rule, SkillRule)
+            and (key := self.get_skill_key(member.member_id, rule.skill)) != rule.skill
+            else rule
+            for rule in (member.profile.rules if rules is None else rules)
+        )
+
+    def get_probes(self, member_id: str, rules: Sequence[Rule]) -> dict[str, str]:
+        """Return the SHA-256 of the probe of each skill that rules name, by name."""
+        names = sorted(get_skill_names(rules))
+        return {name: self.skills[self.get_skill_key(member_id, name)].probe for name in names}
 
     def compute_projection_key(self, member: Member) -> bytes:
         rules = list_projected_rules(member.profile.rules)
-        return compute_projection_key(rules, self.get_probes(rules)) if rules else b""
+        return compute_projection_key(rules, self.get_probes(member.member_id, rules)) if rules else b""
 
     def get_profile_terms(self, member: Member) -> ProfileTerms:
         return ProfileTerms(
@@ -220,7 +239,7 @@ class ControlState(Struct, frozen=True, kw_only=True):
             member_id=member.member_id,
             version=member.profile.version,
             rules=member.profile.rules,
-            probes=self.get_probes(member.profile.rules),
+            probes=self.get_probes(member.member_id, member.profile.rules),
             model_digest=self.manifest.model_digest,
             first_model_version=self.first_model_version,
             restore_step=self.restore.step,
@@ -343,10 +362,10 @@ def validate_rules(
             raise InvalidInputError(f"task={rule.task!r} does not exist; the tasks are {task_names}")
         if not isinstance(rule, SkillRule):
             continue
-        skill = state.skills.get(rule.skill)
-        if skill is None or skill.owner_id not in (None, member_id):
+        skill = state.skills.get(key := state.get_skill_key(member_id, rule.skill))
+        if skill is None:
             raise InvalidInputError(f"skill={rule.skill!r} is not registered for member_id={member_id!r}")
-        if rule.skill in state.outdated_skills:
+        if key in state.outdated_skills:
             raise InvalidInputError(
                 f"the probe of skill={rule.skill!r} is for an earlier model; "
                 "its owner must run `guildhall skill register` again"
@@ -361,7 +380,8 @@ def validate_rules(
                 f"max_skill_loss requires a probe supplied by member_id={member_id!r}; "
                 f"skill={rule.skill!r} belongs to the operator"
             )
-    sample_count = sum(state.skills[name].sample_count for name in get_skill_names(rules))
+    keys = (state.get_skill_key(member_id, name) for name in get_skill_names(rules))
+    sample_count = sum(state.skills[key].sample_count for key in keys)
     if sample_count > MAX_PROBE_SAMPLES_PER_PROFILE and get_skill_names(new_rules):
         raise InvalidInputError(
             f"the probes of the rules have sample_count={sample_count} in total; "
@@ -494,7 +514,12 @@ def _change_model(state: ControlState, change: events.ModelChanged, event: event
         rules = member.profile.rules
         # The operator supplies the new probes and tasks, so only a signature can extend signed rules to them.
         needs_signature = bool(member.signed_profile and rules)
-        is_carried = can_carry_rules(rules, state.manifest, change, outdated_skills, event.format_version)
+        outdated_names = {
+            name
+            for name in get_skill_names(rules)
+            if state.get_skill_key(member.member_id, name) in outdated_skills
+        }
+        is_carried = can_carry_rules(rules, state.manifest, change, outdated_names, event.format_version)
         if may_lack_rules or needs_signature or not is_carried:
             _replace_member(state, replace(member, needs_confirmation=True))
     earlier_model = EarlierModel(manifest=state.manifest, end_version=event.effective_step + 1, probes=probes)
@@ -695,10 +720,11 @@ def _enroll_node(state: ControlState, change: events.NodeEnrolled, format_versio
 
 
 def _register_skill(state: ControlState, skill: events.SkillRegistered) -> ControlState:
-    if skill.name in state.outdated_skills and state.skills[skill.name].owner_id == skill.owner_id:
-        outdated_skills = tuple(name for name in state.outdated_skills if name != skill.name)
-        return replace(state, skills=state.skills | {skill.name: skill}, outdated_skills=outdated_skills)
-    if skill.name in state.skills:
+    key = state.get_skill_key(skill.owner_id, skill.name)
+    if key in state.outdated_skills and state.skills[key].owner_id == skill.owner_id:
+        outdated_skills = tuple(name for name in state.outdated_skills if name != key)
+        return replace(state, skills=state.skills | {key: skill}, outdated_skills=outdated_skills)
+    if key in state.skills:
         raise ConflictError(f"skill={skill.name!r} already exists, and skills are immutable")
     if skill.owner_id is not None:
         state.get_enrolled_member(skill.owner_id)
@@ -706,4 +732,4 @@ def _register_skill(state: ControlState, skill: events.SkillRegistered) -> Contr
             raise InvalidInputError(
                 f"member_id={skill.owner_id!r} has {MAX_SKILLS_PER_MEMBER} skills, the limit"
             )
-    return replace(state, skills=state.skills | {skill.name: skill})
+    return replace(state, skills=state.skills | {key: skill})

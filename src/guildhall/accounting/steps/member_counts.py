@@ -22,8 +22,10 @@ class MemberDemand(NamedTuple):
     trains_encoder: bool = True
 
 
-def trains_encoder(control: ControlState, rules: Rules) -> bool:
-    return not any(control.skills[rule.skill].labels for rule in list_projected_rules(rules))
+def trains_encoder(control: ControlState, member_id: str, rules: Rules) -> bool:
+    """See DirectionBuilder.create_direction."""
+    keys = (control.get_skill_key(member_id, rule.skill) for rule in list_projected_rules(rules))
+    return not any(control.skills[key].labels for key in keys)
 
 
 def find_unmet_demands(

@@ -36,7 +36,7 @@ class PinnedMembers:
             self.rows = np.zeros(len(control.members), _ROW_DTYPE)
             self.node_member_indexes = np.full(control.node_count + 1, -1)
         for member in list_changed_members(previous, control):
-            rules = member.profile.rules
+            rules = control.resolve_rules(member)
             is_always_due = (
                 compute_profile_interval(control, rules) == 1
                 and find_reason_without_visit(control, member, step=0) == Reason.NONE

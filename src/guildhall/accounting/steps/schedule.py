@@ -83,7 +83,7 @@ def find_reason_without_visit(
         return Reason.NO_DATA
     if step % period:
         return Reason.NOT_DUE
-    if rules and (step // period + offset) % compute_profile_interval(control, rules):
+    if rules and (step // period + offset) % compute_profile_interval(control, control.resolve_rules(member)):
         return Reason.PROFILE_COST
     return Reason.SLOW_NODES if has_slow_nodes else Reason.NONE
 
@@ -91,6 +91,7 @@ def find_reason_without_visit(
 def compute_profile_interval(control: ControlState, rules: Iterable[Rule]) -> int:
     """Return N such that a member with rules contributes in one of every N due steps.
 
+    rules is a result of ControlState.resolve_rules.
     N grows with the square of the probe samples: a few are evaluated while the step waits for visits, and
     the rest delay it. N is a power of 2, so the steps of a longer interval are among those of every shorter
     one, and alternating between profiles gains a member no steps. See journal/profile-cost.md.

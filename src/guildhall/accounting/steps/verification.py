@@ -99,7 +99,7 @@ def verify_alignment(
     if np.isin(entries["reason"], _WITHHOLDING_REASONS).all():
         return
     for member, period in zip(control.list_enrolled_members(), get_periods(entries).tolist(), strict=True):
-        interval = compute_profile_interval(control, member.profile.rules)
+        interval = compute_profile_interval(control, control.resolve_rules(member))
         if interval > 1 and record.step % min(period * interval, MAX_ALIGNMENT_STEP_COUNT):
             raise IntegrityError(
                 f"step={record.step} changes to is_aligned={record.is_aligned} within a profile's cycle"

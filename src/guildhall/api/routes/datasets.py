@@ -52,12 +52,10 @@ class _UncheckedAssetError(ConflictError):
 @group.add_operation("GET", "/v1/skills", PROFILE_READERS)
 async def list_skills(context: RequestContext) -> list[schemas.Skill]:
     """List the skills. A member receives its own and the operator's."""
-    skills = context.view.control.skills.values()
-    outdated_names = set(context.view.control.outdated_skills)
+    skills = context.view.control.skills.items()
+    outdated_keys = set(context.view.control.outdated_skills)
     return [
-        _describe_skill(skill, skill.name in outdated_names)
-        for skill in skills
-        if _is_visible(context, skill)
+        _describe_skill(skill, key in outdated_keys) for key, skill in skills if _is_visible(context, skill)
     ]
 
 
@@ -87,25 +85,31 @@ async def register_skill(context: RequestContext, name: str, body: schemas.Skill
     try:
         await _store_skill(context, skill, probe, body.examples)
     except ConflictError:
-        if (await context.refresh_view()).control.skills.get(name) != skill:
+        control = (await context.refresh_view()).control
+        if control.skills.get(control.get_skill_key(skill.owner_id, name)) != skill:
             raise
         await _store_samples_again(context, probe)
     return _describe_skill(skill, is_outdated=False)
 
 
 @group.add_operation("GET", "/v1/skills/{name}/probe", PROFILE_READERS)
-async def download_probe(context: RequestContext, name: str, model_version: UrlNumber | None = None) -> bytes:
+async def download_probe(
+    context: RequestContext, name: str, model_version: UrlNumber | None = None, member_id: str | None = None
+) -> bytes:
     """Return a skill's tokenized samples as safetensors. Another member's skill gets 404.
 
-    They are encoded for the model of model_version, by default the latest.
+    They are encoded for the model of model_version, by default the latest. Several members can have a skill
+    with one name, so an operator or auditor passes member_id; the default is the first such skill.
     """
-    skill = context.view.control.skills.get(name)
-    if skill is None or not _is_visible(context, skill):
+    control = context.view.control
+    key = control.get_skill_key(member_id or context.caller.member_id, name)
+    skill = control.skills.get(key)
+    if skill is None or skill.name != name or not _is_visible(context, skill):
         raise NotFoundError(f"skill={name!r} does not exist or belongs to another member")
-    model = None if model_version is None else context.view.control.find_earlier_model(model_version)
-    if model and name not in model.probes:
+    model = None if model_version is None else control.find_earlier_model(model_version)
+    if model and key not in model.probes:
         raise NotFoundError(f"skill={name!r} has no probe for the model of {model_version=}")
-    return await context.ledger.replicas.get_asset(model.probes[name] if model else skill.probe)
+    return await context.ledger.replicas.get_asset(model.probes[key] if model else skill.probe)
 
 
 @group.add_operation("GET", "/v1/validation-set", ("operator", "auditor"))

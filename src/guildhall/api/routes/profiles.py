@@ -68,9 +68,9 @@ async def get_signing_context(context: RequestContext, member_id: str) -> schema
     return schemas.SigningContext(
         terms=control.get_profile_terms(member),
         probes={
-            name: skill.probe
-            for name, skill in control.skills.items()
-            if skill.owner_id in (None, member_id) and name not in control.outdated_skills
+            skill.name: skill.probe
+            for key, skill in control.skills.items()
+            if skill.owner_id in (None, member_id) and key not in control.outdated_skills
         },
         signed_profile=member.signed_profile,
         node_count=len(member.nodes),

@@ -100,7 +100,7 @@ class ReferenceSchedule:
         self._format_version = 0
         # With their owners, by node index.
         self._nodes: list[tuple[_Member, _Node]] = []
-        self._probe_sizes: dict[str, int] = {}
+        self._probe_sizes: dict[tuple[str | None, str], int] = {}
         self._policy = TrainingPolicy()
         self._has_pay_rules = False
         # By member_id: the recorded lengths of the rules in force, and of the latest ones.
@@ -257,12 +257,15 @@ class ReferenceSchedule:
         self.cursors[node_index] = start + count
 
     def _is_profile_due(self, step: int, index: int, member: _Member) -> bool:
-        cycle_length = member.period * self._compute_profile_interval(member.rules)
+        cycle_length = member.period * self._compute_profile_interval(member)
         due_offset = -index * member.period % cycle_length if self._format_version < 6 else 0
         return step % cycle_length == (due_offset // 256 * 256 if self._is_aligned else due_offset)
 
-    def _compute_profile_interval(self, rules: Rules) -> int:
-        sizes = (self._probe_sizes[rule.skill] for rule in rules if isinstance(rule, SkillRule))
+    def _compute_profile_interval(self, member: _Member) -> int:
+        names = (rule.skill for rule in member.rules if isinstance(rule, SkillRule))
+        sizes = (
+            self._probe_sizes.get((member.member_id, each)) or self._probe_sizes[None, each] for each in names
+        )
         budget_ratio = max(1, sum(max(64, size) for size in sizes) / self._policy.probe_sample_budget)
         return 1 << math.ceil(math.log2(budget_ratio**2))
 
@@ -280,8 +283,8 @@ class ReferenceSchedule:
                 self._latest_lengths |= pay_rules.mean_token_counts or {}
             case events.PayRulesAdopted():
                 self._has_pay_rules, self._paid_lengths = True, self._latest_lengths
-            case events.SkillRegistered(name, _, sample_count, labels=labels):
-                self._probe_sizes[name] = 2 * sample_count if labels else sample_count
+            case events.SkillRegistered(name, _, sample_count, owner_id, labels=labels):
+                self._probe_sizes[owner_id, name] = 2 * sample_count if labels else sample_count
             case events.MemberAdmitted(member_id):
                 self._members.setdefault(member_id, _Member(member_id)).is_enrolled = True
             case events.MemberRemoved(member_id):
