@@ -234,7 +234,7 @@ CASES = {
         {
             "task=risk/a.csv": "text,task,label\nfirst, ,high\n",
             "task=risk/b.jsonl": encode_lines({"text": "second", "task": None, "label": "high"}),
-            "task=risk/data-0.arrow": encode_arrow(
+            "task=risk/data-00000-of-00001.arrow": encode_arrow(
                 [{"text": "third", "task": -1, "label": "high"}], class_names={"task": ["urgency", "risk"]}
             ),
         },
@@ -410,7 +410,7 @@ CASES = {
     "flags with class names": Case(
         (CODES,),
         {
-            "data-0.arrow": encode_arrow(
+            "data-00000-of-00001.arrow": encode_arrow(
                 [{"text": "secret", "labels": [0, 0, 1]}, {"text": "first", "labels": [0, 1]}],
                 class_names={"labels": list(CODES.labels)},
             )
@@ -424,13 +424,17 @@ CASES = {
     ),
     "zeroed tail": Case(
         (RISK,),
-        {"data-0.arrow": damage_tail(encode_arrow(SECRET_ROWS, class_names=RISK_NAMES), b"secret 2")},
+        {
+            "data-00000-of-00001.arrow": damage_tail(
+                encode_arrow(SECRET_ROWS, class_names=RISK_NAMES), b"secret 2"
+            )
+        },
         ["without its end marker"],
     ),
     "zeroed range": Case(
         (RISK,),
         {
-            "data-0.arrow": encode_arrow(RISK_ROWS, SECRET_ROWS, class_names=RISK_NAMES).replace(
+            "data-00000-of-00001.arrow": encode_arrow(RISK_ROWS, SECRET_ROWS, class_names=RISK_NAMES).replace(
                 b"secret 2\1", bytes(9)
             )
         },

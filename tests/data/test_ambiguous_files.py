@@ -111,7 +111,7 @@ def test_no_zeroed_tail_of_an_arrow_stream_gives_another_label(tmp_path):
     data = encode_arrow(RISK_ROWS, RISK_ROWS, class_names=RISK_NAMES)
     spec = Case((RISK,), {}, []).spec
     for length in range(len(data) - 4):
-        (tmp_path / "data-0.arrow").write_bytes(data[:length].ljust(len(data), b"\0"))
+        (tmp_path / "data-00000-of-00001.arrow").write_bytes(data[:length].ljust(len(data), b"\0"))
         *examples, message = list_results(tmp_path, spec)
         assert isinstance(message, str) or length > len(data) - 8
         assert {each.label for each in examples} <= {"high"}
