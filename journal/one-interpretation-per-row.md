@@ -21,6 +21,30 @@ The remedies are the existing ones: a header, a column, a directory such as `tas
 
 An upgrade often keeps a dataset's digest, but an exclusion now omits more of its rows. Verification therefore uses the index that omits as many rows as the entry records.
 
+## Measurements
+
+CPU time to index 6,000 to 40,000 rows in one process, as a ratio to release 0.5.0. Each of three runs has both releases on one core of a loaded machine, and takes the least of five repetitions (two in the first version).
+
+| File | First version | Final |
+| --- | --- | --- |
+| Classification: CSV | 0.97 to 1.02 | 0.97 to 1.07 |
+| Classification: JSON Lines | 1.04 to 1.11 | 1.04 to 1.15, with the median 1.05 |
+| Classification: Parquet and Arrow | 1.01 to 1.10 | 0.95 to 1.06 |
+| Text for masked tokens | 1.02 to 1.05 | 1.02 to 1.07 |
+| Text for a language model | 0.34 to 0.35 | 0.33 to 0.34 |
+| Mixed model: one label, several labels | 0.86 to 0.88, 1.24 to 1.25 | 0.53 to 0.54, 0.79 to 0.81 |
+| Spans: JSON Lines, CSV | 1.17 to 1.23, 1.38 to 1.46 | 0.83 to 0.84 |
+| Label Studio | 1.41 to 1.48 | 0.90 to 1.34, with the median 0.96 |
+| CoNLL, TMX, pairs | 1.02 to 1.15 | 0.83 to 0.93 |
+
+The first version rated every row for every task through generators, and raised an uncached error for each task of Label Studio.
+
+Of 436 public files from doccano, Flair, Label Studio's SDK, OmegaT, Explosion's projects and a collection of entity corpora, four changed apart from the lines of text files. A Prodigy export gained its 105 rows without entities,
+two of doccano's files lost a row with an empty list, and one TMX unit was left out for its inline code. The retained rules reproduced release 0.5.0's rows in all of them.
+Of 360 variants of nine small files, as people and spreadsheets save them, five are newly refused with their cause: four lack a final line break, and one has spaces around a text with spans.
+
+The property test passes for 500 files per format and 2,500 tables. Its 855th table had shown that a space after one delimiter hid a table below a title, which the first version then read as one column.
+
 ## What remains
 
 - **A row that is appended to a cut line.** `2,,"cut` and a line break, followed by `3,ignored,"` and a line break, is also an undamaged record with two lines. No reader of those bytes can tell.

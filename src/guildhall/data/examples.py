@@ -310,7 +310,8 @@ def _split_basic_row(values: Values | str, reader_version: int) -> tuple[tuple[o
     ):
         return None, ""
     try:
-        text = get_text(values)
+        cell = values["text"]
+        text = (isinstance(cell, str) and cell.isascii() and cell.strip()) or get_text(values)
         # Such a text may be a file's path.
         return (None, "") if text[0] == "/" and reader_version >= 5 else (key, text)
     except InvalidInputError:
