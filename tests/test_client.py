@@ -6,12 +6,16 @@ import json
 import re
 import ssl
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from unittest.mock import Mock
 
+import httpx
+import msgspec
 import pytest
 
+from guildhall import schemas
 from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.api.app import OPERATIONS
 from guildhall.api.dispatch import BULK_DEADLINE_SECONDS
@@ -19,7 +23,7 @@ from guildhall.client import Client
 from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, UnavailableError
 from guildhall.schemas import ProfileReceipt
 from guildhall.schemas.operations import TICKET_HEADER, TRAITS_BY_OPERATION
-from guildhall.schemas.problems import HEALTH_PATH, SupersededError
+from guildhall.schemas.problems import HEALTH_PATH, AuthenticationError, SupersededError
 from guildhall.transport import http
 from tests.support.certificates import CertificateFactory
 from tests.support.waiting import wait_until
@@ -229,3 +233,75 @@ def test_exactly_the_bulk_requests_outlast_the_servers_bulk_deadline(monkeypatch
     assert {
         name: traits for name, traits in traits_by_operation.items() if any(traits)
     } == TRAITS_BY_OPERATION
+
+
+def create_mock_client(certificates, answer_request):
+    """No request reaches a socket. answer_request receives all but those for tickets."""
+
+    def route_request(request):
+        is_ticket = request.url.path == "/v1/tickets"
+        return httpx.Response(200, json={"ticket": "1"}) if is_ticket else answer_request(request)
+
+    client = Client(["https://127.0.0.1:1", "https://127.0.0.1:2"], "token", certificates.ca_file)
+    client.close()
+    client._session._http = httpx.Client(transport=httpx.MockTransport(route_request))
+    return client
+
+
+def create_problem(status):
+    return httpx.Response(status, json={"title": "Error", "status": status, "detail": f"scripted {status}"})
+
+
+@pytest.mark.parametrize(
+    ("first_outcome", "expected_error"),
+    [
+        (create_problem(503), UnavailableError),
+        (httpx.ReadTimeout("scripted"), UnavailableError),
+        (create_problem(429), AuthenticationError),
+        (httpx.ConnectError("scripted"), AuthenticationError),
+    ],
+)
+def test_enrollment_is_reported_as_refused_only_if_no_attempt_can_have_taken_effect(
+    certificates, first_outcome, expected_error
+):
+    client = create_mock_client(certificates, Mock(side_effect=[first_outcome, create_problem(401)]))
+    with pytest.raises(expected_error, match="scripted 401"):
+        client.enroll_node("alder", "node", "request")
+
+
+def test_enrollment_is_not_repeated_because_its_server_stalls(certificates, monkeypatch):
+    monkeypatch.setattr(http, "STALL_SECONDS", 0)
+    monkeypatch.setattr(http.FailoverSession, "_is_stalled", lambda *_: True)
+    expected = schemas.NodeCertificate(member_id="alder", node_id="node", certificate_pem="pem", serial="1")
+    responses = [httpx.Response(200, content=msgspec.json.encode(expected)), create_problem(401)]
+
+    def answer_slowly(request):
+        response = responses.pop(0)
+        time.sleep(0.1)
+        return response
+
+    assert create_mock_client(certificates, answer_slowly).enroll_node("alder", "node", "request") == expected
+
+
+@pytest.mark.parametrize("token_count", [0, 2 * schemas.MAX_REVIEW_SIZE + 1])
+def test_any_number_of_tokens_is_reinstated(certificates, token_count):
+    expected = [f"member-{index}" for index in range(6000)], [f"{index:064x}" for index in range(token_count)]
+    member_ids, token_sha256s = [], []
+
+    def answer_review(request):
+        body = msgspec.json.decode(request.content, type=schemas.ReviewRequest)
+        member_ids.extend(body.member_ids)
+        token_sha256s.extend(body.token_sha256s)
+        status = schemas.RestoreStatus(
+            step=0,
+            suspended_tokens=[],
+            unreviewed_member_ids=expected[0][len(member_ids) :],
+            unconfirmed_member_ids=[],
+            needs_reconciliation=False,
+        )
+        return httpx.Response(200, content=msgspec.json.encode(status))
+
+    status = create_mock_client(certificates, answer_review).reinstate_credentials(*expected)
+
+    assert (member_ids, token_sha256s) == expected
+    assert status.unreviewed_member_ids == []

@@ -44,6 +44,7 @@ REQUEST_TIMEOUT_SECONDS = 5.0
 BULK_TIMEOUT_SECONDS = 65.0
 # A write takes another ticket only because a concurrent write to its subject has succeeded.
 MAX_TICKET_COUNT = 64
+REVIEW_BATCH_SIZE = schemas.MAX_REVIEW_SIZE // 2
 
 
 class Client:
@@ -407,7 +408,7 @@ class Client:
     def enroll_node(
         self, member_id: str, node_id: str, csr_pem: str, replace_existing: bool = False
     ) -> schemas.NodeCertificate:
-        """Consume this client's enrollment token. If the response is lost, enroll again with a new token."""
+        """Consume the enrollment token. After UnavailableError, use a new one and replace_existing."""
         path = f"{_get_node_path(member_id, node_id)}/enrollment"
         body = schemas.EnrollmentRequest(csr_pem, replace_existing)
         return self._call("POST", path, schemas.NodeCertificate, body)
@@ -530,9 +531,15 @@ class Client:
     def reinstate_credentials(
         self, member_ids: Sequence[str] = (), token_sha256s: Sequence[str] = ()
     ) -> schemas.RestoreStatus:
-        """Accept members, with their node certificates, and tokens. Repeat lost revocations first."""
-        body = schemas.ReviewRequest(tuple(member_ids), tuple(token_sha256s))
-        return self._call("POST", "/restore/review", schemas.RestoreStatus, body)
+        """Accept members, with their node certificates, and tokens. Repeat lost revocations first.
+
+        Long lists take several requests, so an error can leave some of them accepted. It is safe to repeat.
+        """
+        for start in range(0, max(1, len(member_ids), len(token_sha256s)), REVIEW_BATCH_SIZE):
+            batch = slice(start, start + REVIEW_BATCH_SIZE)
+            body = schemas.ReviewRequest(tuple(member_ids[batch]), tuple(token_sha256s[batch]))
+            status = self._call("POST", "/restore/review", schemas.RestoreStatus, body)
+        return status
 
     def confirm_profile(
         self,
@@ -618,6 +625,7 @@ class Client:
             query=query,
             timeout_seconds=timeout_seconds,
             content=content,
+            is_repeatable=not traits.is_single_use,
         )
         if allows_ticket and traits.subject:
             return self._send_with_ticket(send_request)

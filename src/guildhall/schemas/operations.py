@@ -24,6 +24,8 @@ class Traits(NamedTuple):
     serves_veto: bool = False
     # A model change also replaces the subject.
     is_set_by_model_change: bool = False
+    # A repetition of a successful request is refused, and only the first response has its result.
+    is_single_use: bool = False
 
     @property
     def requires_ticket(self) -> bool:
@@ -49,7 +51,7 @@ TRAITS_BY_OPERATION = {
         subject="renewal/{member_id}/{node_id}", is_conditional=True
     ),
     "POST /v1/members/{member_id}/nodes/{node_id}/enrollment": Traits(
-        "bulk", subject="node/{member_id}/{node_id}"
+        "bulk", subject="node/{member_id}/{node_id}", is_single_use=True
     ),
     "GET /v1/members/{member_id}/profile": Traits(serves_veto=True),
     "PUT /v1/members/{member_id}/profile": Traits(

@@ -28,6 +28,7 @@ STALL_SECONDS = 0.1
 MAX_CHECK_INTERVAL_SECONDS = 2.0
 # A write that is repeated can be refused as superseded, so its server has this many times as long to answer.
 WRITE_STALL_FACTOR = 3
+_CONNECT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.ProxyError)
 
 
 class FailoverSession:
@@ -79,11 +80,13 @@ class FailoverSession:
         timeout_seconds: float,
         content: bytes | None = None,
         create_headers: Callable[[], Mapping[str, str]] = dict,
+        is_repeatable: bool = True,
     ) -> T:
         """Return read_response of the first successful response, or raise the server's error.
 
         timeout_seconds bounds the time without progress on one server. None values of query are omitted.
-        create_headers is called once for each attempt.
+        create_headers is called once for each attempt. Unless is_repeatable, an attempt is never left for a
+        stall, and a refusal that follows an unknown outcome raises UnavailableError.
         """
         deadline = time.monotonic() + self._retry_seconds
         first_index, server_count = self._server_index, len(self._api_urls)
@@ -92,6 +95,7 @@ class FailoverSession:
         self._retry_budget.record_request()
         attempt_count = 0
         reported_error: GuildhallError | None = None
+        may_have_effect = False
         while True:
             server_index = (first_index + attempt_count) % server_count
             attempt_count += 1
@@ -100,13 +104,15 @@ class FailoverSession:
                 method, url, params=parameters, headers=create_headers(), content=content, timeout=timeout
             )
             # The last server of the first round is awaited, so that a request which stalls each one ends.
-            checked_index = server_index if attempt_count < server_count else None
+            checked_index = server_index if is_repeatable and attempt_count < server_count else None
             try:
                 return self._send_once(request, read_response, checked_index)
             except (UnavailableError, RateLimitError) as error:
                 # RateLimitError means "no effect", which is untrue after an attempt with an unknown outcome.
                 if reported_error is None or isinstance(error, UnavailableError):
                     reported_error = error
+                is_unsent = isinstance(error.__cause__, _CONNECT_ERRORS)
+                may_have_effect |= isinstance(error, UnavailableError) and not is_unsent
                 self._server_index = (server_index + 1) % server_count
                 if attempt_count < server_count:
                     continue
@@ -114,6 +120,13 @@ class FailoverSession:
                     raise reported_error from None
                 backoff_seconds = min(0.05 * attempt_count, MAX_BACKOFF_SECONDS)
                 time.sleep(max(backoff_seconds, self._retry_budget.reserve_retry()))
+            except GuildhallError as refusal:
+                if may_have_effect and not is_repeatable:
+                    raise UnavailableError(
+                        f"{method} {path} may have taken effect: an attempt had an unknown outcome "
+                        f"({reported_error}), and its repetition was refused ({refusal})"
+                    ) from refusal
+                raise
 
     def _send_unless_stalled(self, request: httpx.Request, server_index: int) -> httpx.Response:
         response = _start_thread(lambda: self._http.send(request, stream=True))
