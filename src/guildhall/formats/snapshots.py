@@ -24,6 +24,10 @@ _FIRST_VERSION_WITH_CONTROL_FRAME = 5
 _WHOLE, _DELTA = b"W", b"D"
 # One hash table entry per this many bytes of a dictionary finds all long matches.
 _BYTES_PER_HASH_ENTRY = 16
+# The fast strategy indexes only the end of a larger dictionary. The greedy one indexes all of it, but hashes
+# every position, and so needs a larger table.
+_MAX_FAST_DICTIONARY_BYTES = 15 << 20
+_BYTES_PER_GREEDY_HASH_ENTRY = 4
 
 
 def encode_stored_snapshot(snapshot: msgspec.Struct, control: msgspec.Struct) -> list[bytes]:
@@ -54,10 +58,12 @@ def compress_control(encoded_control: bytes, base: bytes | None = None) -> bytes
     if base is None:
         return _WHOLE + zstandard.ZstdCompressor(level=1, write_checksum=True).compress(encoded_control)
     size = max(len(base) + len(encoded_control), 1 << 16)
+    is_fast = len(base) <= _MAX_FAST_DICTIONARY_BYTES
     parameters = zstandard.ZstdCompressionParameters.from_level(
         1,
+        strategy=zstandard.STRATEGY_FAST if is_fast else zstandard.STRATEGY_GREEDY,
         window_log=min(size.bit_length(), zstandard.WINDOWLOG_MAX),
-        hash_log=(size // _BYTES_PER_HASH_ENTRY).bit_length(),
+        hash_log=(size // (_BYTES_PER_HASH_ENTRY if is_fast else _BYTES_PER_GREEDY_HASH_ENTRY)).bit_length(),
         write_checksum=True,
     )
     compressor = zstandard.ZstdCompressor(dict_data=_create_dictionary(base), compression_params=parameters)

@@ -12,6 +12,7 @@ from guildhall.accounting.control.events import Event, TokenIssued
 from guildhall.accounting.control.state import apply_events
 from guildhall.accounting.records import create_head, encode_record
 from guildhall.errors import UnavailableError
+from guildhall.formats.snapshots import compress_control, decompress_control
 from guildhall.ledger.control.record_budget import measure_change
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT
 from guildhall.ledger.store.state import advance_state
@@ -92,3 +93,12 @@ def test_base_that_every_replica_has_lost_is_rebuilt_from_the_records(tmp_path):
         assert await replicas.wait_until_identical() == expected
 
     run_with_replicas(tmp_path, run_scenario)
+
+
+@pytest.mark.parametrize("mebibyte_count", [15, 24])
+def test_delta_of_a_large_control_state_holds_only_its_change(mebibyte_count):
+    base = random.Random(0).randbytes(mebibyte_count << 19).hex().encode()
+    state = base[:1000] + b"an insertion shifts the rest" + base[1000:]
+    delta = compress_control(state, base)
+    assert len(delta) <= 16 << 10
+    assert decompress_control(delta, base) == state
