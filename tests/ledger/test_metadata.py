@@ -9,9 +9,9 @@ from guildhall.accounting.profiles import DenyAll, MaxUpdateNorm
 from guildhall.accounting.steps.verification import verify_successor
 from guildhall.errors import ConflictError, FencedError, InvalidInputError, UnavailableError
 from guildhall.ledger.control.control_log import RETAINED_EVENT_COUNT
-from guildhall.ledger.control.metadata import MetadataStore
+from guildhall.ledger.control.metadata import DUMP_PAGE_KEY_COUNT, MetadataStore
 from guildhall.ledger.keyspace import keys
-from guildhall.ledger.keyspace.transactions import Put, RevisionCondition
+from guildhall.ledger.keyspace.transactions import Delete, Put, RevisionCondition
 from guildhall.ledger.keyspace.write_guard import StaleReadError, WriteGuard
 from guildhall.testing.memory_store import MemoryStore
 from tests.support.coroutines import run_async
@@ -301,3 +301,24 @@ async def test_each_caller_receives_its_own_refusal_when_a_retried_batch_accepts
         return_exceptions=True,
     )
     assert list(map(type, errors)) == [ConflictError, StaleReadError]
+
+
+@run_async
+async def test_dump_reads_one_revision_in_bounded_pages_beside_writes():
+    ledger, value_counts = MemoryLedger(), []
+    payout_keys = [f"{keys.PAYOUTS}{index:05}" for index in range(5 * DUMP_PAGE_KEY_COUNT)]
+    for key in payout_keys:
+        ledger.store.execute_transaction([], [Put(key, b"requested")])
+    expected = {key: stored.value for key, stored in ledger.store.values.items()}
+
+    async def write_keys(result):
+        value_counts.append(len(result.values))
+        writes = [
+            Put(payout_keys[-1] + "-new", b""),
+            Put(payout_keys.pop(), b"paid"),
+            Delete(payout_keys.pop()),
+        ]
+        ledger.store.execute_transaction([], writes)
+
+    assert await ledger.create_metadata(InterleavingStore(ledger.store, write_keys)).dump_keys() == expected
+    assert max(value_counts) <= DUMP_PAGE_KEY_COUNT

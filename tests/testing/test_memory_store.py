@@ -9,7 +9,7 @@ from guildhall.ledger.keyspace.configuration import (
     create_configuration_writes,
     decode_configuration,
 )
-from guildhall.ledger.keyspace.transactions import Put, RevisionCondition
+from guildhall.ledger.keyspace.transactions import Get, Put, RevisionCondition
 from guildhall.ledger.training.leadership import LeaderStatus
 from guildhall.testing.memory_store import MemoryStore
 from tests.support.coroutines import run_async
@@ -64,6 +64,7 @@ async def test_repeated_ledger_transactions_have_the_same_results_as_on_etcd(tmp
         await asyncio.gather(
             *map(ledger.metadata.append_change, [largest_change] * MAX_APPEND_SIZE + admissions)
         )
+        earlier_revision = (await ledger.metadata.read_view()).revision
         await ledger.commit_step()
         await ledger.treasury.settle_month(FIRST_MONTH, 100, end_early=True)
         await ledger.treasury.mark_paid(FIRST_MONTH, "alder", "transfer")
@@ -72,3 +73,5 @@ async def test_repeated_ledger_transactions_have_the_same_results_as_on_etcd(tmp
         assert (view.head, view.control, view.leader_status.agent_count) == (ledger.head, ledger.control, 3)
         event_keys = [key for key in await ledger.metadata.dump_keys() if key.startswith(keys.EVENTS)]
         assert len(event_keys) == RETAINED_EVENT_COUNT
+        earlier_read = Get(keys.EVENTS, keys.HEAD + "\0", revision=earlier_revision)
+        assert keys.get_head(await store.run_transaction([], [earlier_read])).model_version == 1

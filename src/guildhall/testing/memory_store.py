@@ -1,8 +1,9 @@
 """An in-memory TransactionStore with etcd's semantics, for tests and the simulator."""
 
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Mapping, Sequence
 
-from guildhall.errors import InvalidInputError
+from guildhall.errors import InvalidInputError, UnavailableError
 from guildhall.ledger.keyspace.transactions import (
     MAX_OPERATION_COUNT,
     MAX_TRANSACTION_BYTES,
@@ -16,11 +17,16 @@ from guildhall.ledger.keyspace.transactions import (
     TransactionResult,
 )
 
+# Stands in for etcd's compaction.
+MAX_UNDO_LOG_LENGTH = 1000
+
 
 class MemoryStore:
     def __init__(self, key_values: dict[str, bytes] | None = None) -> None:
         self.revision = 1
         self.values: dict[str, KeyValue] = {}
+        # The revision and key of each recent write, and the value that it replaced.
+        self._undo_log: deque[tuple[int, str, KeyValue | None]] = deque(maxlen=MAX_UNDO_LOG_LENGTH)
         for key, value in (key_values or {}).items():
             self.execute_transaction([], [Put(key, value)])
 
@@ -39,15 +45,17 @@ class MemoryStore:
         values = {}
         for operation in success if succeeded else failure:
             match operation:
-                case Get(key, range_end, limit):
-                    for selected_key in self._select_keys(key, range_end)[: limit or None]:
-                        values[selected_key] = self.values[selected_key]
+                case Get(key, range_end, limit, revision):
+                    source = self._restore_values(revision) if revision else self.values
+                    for selected_key in _select_keys(source, key, range_end)[: limit or None]:
+                        values[selected_key] = source[selected_key]
                 case Put(key, value):
+                    self._undo_log.append((write_revision, key, self.values.get(key)))
                     self.values[key] = KeyValue(key, value, write_revision)
                     self.revision = write_revision
                 case Delete(key, range_end):
-                    for selected_key in self._select_keys(key, range_end):
-                        del self.values[selected_key]
+                    for selected_key in _select_keys(self.values, key, range_end):
+                        self._undo_log.append((write_revision, selected_key, self.values.pop(selected_key)))
                         self.revision = write_revision
         return TransactionResult(succeeded, self.revision, values)
 
@@ -61,10 +69,19 @@ class MemoryStore:
             return stored.value < condition.value
         return stored.value == condition.value
 
-    def _select_keys(self, key: str, range_end: str | None) -> list[str]:
-        if range_end is None:
-            return [key] if key in self.values else []
-        return sorted(candidate for candidate in self.values if key <= candidate < range_end)
+    def _restore_values(self, revision: int) -> dict[str, KeyValue]:
+        if len(self._undo_log) == MAX_UNDO_LOG_LENGTH and self._undo_log[0][0] > revision:
+            raise UnavailableError(f"revision={revision} has been compacted")
+        values = self.values | {
+            key: previous for written, key, previous in reversed(self._undo_log) if written > revision
+        }
+        return {key: stored for key, stored in values.items() if stored}
+
+
+def _select_keys(values: Mapping[str, KeyValue], key: str, range_end: str | None) -> list[str]:
+    if range_end is None:
+        return [key] if key in values else []
+    return sorted(candidate for candidate in values if key <= candidate < range_end)
 
 
 def _validate_size(success: Sequence[Operation], failure: Sequence[Operation]) -> None:

@@ -32,6 +32,8 @@ from guildhall.ledger.training.leadership import LeaderStatus, decode_leader
 _MAX_APPEND_ATTEMPTS = 256
 # Keeps one stalled append from giving the next one a distant effective_step.
 _MAX_STEP_SLACK = 4
+# The payouts grow with members and months, and each transaction has a fixed deadline.
+DUMP_PAGE_KEY_COUNT = 500
 _CALENDAR_READS = (Get(keys.CALENDAR), keys.create_prefix_read(keys.SETTLEMENT_DIGESTS))
 
 
@@ -215,9 +217,16 @@ class MetadataStore:
 
     async def dump_keys(self) -> dict[str, bytes]:
         """Return all keys at one revision. keys.create_restored_keys prepares them for a new cluster."""
-        result = await self._store.run_transaction([], [keys.create_prefix_read(keys.PREFIX)])
+        result = await self._store.run_transaction([], [Get(keys.HEAD)])
         keys.get_head(result)
-        return {key: stored.value for key, stored in result.values.items()}
+        read = replace(
+            keys.create_prefix_read(keys.PREFIX), limit=DUMP_PAGE_KEY_COUNT, revision=result.revision
+        )
+        key_values: dict[str, bytes] = {}
+        while page := (await self._store.run_transaction([], [read])).values:
+            key_values.update((key, stored.value) for key, stored in page.items())
+            read = replace(read, key=max(page) + "\0")
+        return key_values
 
     async def _read_batch(self, requests: Sequence[None]) -> list[LedgerView]:
         state, result = await self._read_state()

@@ -26,11 +26,15 @@ class RevisionCondition(Struct, frozen=True):
 
 
 class Get(Struct, frozen=True):
-    """Reads key, or the keys in [key, range_end) in ascending order. A limit of 0 means no limit."""
+    """Reads key, or the keys in [key, range_end) in ascending order. A limit of 0 means no limit.
+
+    A revision of 0 means the latest. An earlier one causes UnavailableError once it has been compacted.
+    """
 
     key: str
     range_end: str | None = None
     limit: int = 0
+    revision: int = 0
 
 
 class Put(Struct, frozen=True):

@@ -279,5 +279,6 @@ def _encode_operation(operation: Operation, is_local: bool) -> dict[str, Any]:
         return {"request_put": {"key": key, "value": append_checksum(operation.key, operation.value)}}
     key_range = {"key": key, "range_end": (operation.range_end or "").encode()}
     if isinstance(operation, Get):
-        return {"request_range": {**key_range, "limit": operation.limit, "serializable": is_local}}
+        options = {"limit": operation.limit, "revision": operation.revision, "serializable": is_local}
+        return {"request_range": {**key_range, **options}}
     return {"request_delete_range": key_range}
