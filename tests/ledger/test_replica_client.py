@@ -1,5 +1,7 @@
 import asyncio
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -14,7 +16,7 @@ from guildhall.errors import (
 from guildhall.ledger.replica.server import ReplicaServer
 from guildhall.ledger.replication import replica_group, replica_transfer
 from guildhall.ledger.replication.replica_client import MAX_STEP_BACKLOG_LENGTH, ReplicaClient
-from guildhall.ledger.replication.replica_messages import GetBalances, GetBlob
+from guildhall.ledger.replication.replica_messages import GetBalances, GetBlob, PutAsset
 from guildhall.transport import connection
 from tests.support.replica_chain import Chain
 from tests.support.replica_set import REPLICA_NAMES, run_with_replicas
@@ -194,4 +196,29 @@ def test_reads_across_regions_start_at_the_replica_whose_status_arrives_first(tm
         assert queried_names == list(REPLICA_NAMES)
 
     monkeypatch.setattr(ReplicaServer, "_handle_request", handle_with_distance)
+    run_with_replicas(tmp_path, run_scenario)
+
+
+def test_write_of_several_requests_encodes_one_at_a_time(tmp_path, monkeypatch):
+    """A model change writes up to eight models, on the event loop that sends its heartbeats."""
+
+    async def run_scenario(replicas):
+        actions, send_request = [], replica_group.send_request
+
+        def encode_request(request):
+            if isinstance(request, PutAsset):
+                actions.append("encode")
+            return msgspec.msgpack.encode(request)
+
+        async def record_request(*arguments):
+            actions.append("send")
+            return await send_request(*arguments)
+
+        codec = SimpleNamespace(encode=encode_request, decode=msgspec.msgpack.decode)
+        monkeypatch.setattr(replica_group, "msgspec", SimpleNamespace(msgpack=codec))
+        monkeypatch.setattr(replica_group, "send_request", record_request)
+        await replicas.client._group.write_to_majority([PutAsset(b"%d" % i) for i in range(8)], type(None))
+        assert actions.count("encode") == 8
+        assert "encode encode" not in " ".join(actions)
+
     run_with_replicas(tmp_path, run_scenario)

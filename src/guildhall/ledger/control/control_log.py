@@ -1,5 +1,6 @@
 """The tail of the control log in etcd: one key per event, appended by compare-and-swap."""
 
+import asyncio
 import secrets
 from collections.abc import Mapping, Sequence
 
@@ -13,6 +14,7 @@ from guildhall.ledger.keyspace.transactions import (
     Delete,
     Get,
     Put,
+    RevisionCondition,
     TransactionResult,
     TransactionStore,
     ValueCondition,
@@ -28,6 +30,9 @@ MAX_APPEND_SIZE = 60
 # Added to effective_step on successive attempts, in case steps begin faster than an append completes.
 _EFFECTIVE_STEP_SLACK = (0, 1, 2, 4, 8, 16, 32, 64, 128, 256)
 _MAX_UNKNOWN_OUTCOMES = 2
+LOCK_POLL_SECONDS = 0.05
+# A writer removes keys.LOG_LOCK after this many polls without a heartbeat of its holder.
+MAX_SILENT_POLL_COUNT = 30
 
 
 class _StoredEvent(msgspec.Struct, frozen=True, array_like=True):
@@ -42,8 +47,11 @@ def create_event_read(after_sequence: int) -> Get:
 
 
 def create_event_trim(embedded_sequence: int) -> Delete:
-    first_retained_sequence = max(1, embedded_sequence - RETAINED_EVENT_COUNT + 1)
-    return Delete(keys.EVENTS, keys.get_event_key(first_retained_sequence))
+    return Delete(keys.EVENTS, keys.get_event_key(_get_first_retained_sequence(embedded_sequence)))
+
+
+def _get_first_retained_sequence(embedded_sequence: int) -> int:
+    return max(1, embedded_sequence - RETAINED_EVENT_COUNT + 1)
 
 
 def decode_events(result: TransactionResult) -> tuple[Event, ...]:
@@ -89,6 +97,8 @@ async def append_events(
     An attempt that failed because a step began can still succeed later, when a new epoch lowers NEXT_STEP.
     All attempts therefore compete for the same sequence under one append_id, and the outcome is known
     only when that sequence is taken. Raises UnavailableError if it remains unknown.
+
+    Waits while a model change holds keys.LOG_LOCK.
     """
     append_id = secrets.token_hex(8)
     first_key = keys.get_event_key(after_sequence + 1)
@@ -105,12 +115,34 @@ async def append_events(
         if first := result.values.get(first_key):
             is_own_append = decode_stored_event(first.value, _StoredEvent).append_id == append_id
             return (decode_events(result)[: len(changes)] if is_own_append else None), result
-        if keys.decode_number(result, keys.SEQUENCE) != after_sequence:
+        if (sequence := keys.decode_number(result, keys.SEQUENCE)) != after_sequence:
+            first_retained_sequence = _get_first_retained_sequence(keys.get_head(result).control_sequence)
+            if first_retained_sequence <= after_sequence + 1 <= sequence:
+                return None, result  # A model change took the sequence, and its events have no keys.
             break  # The deciding event was already trimmed.
         if guard.find_stale_read(result):
             return None, result
-        next_step = keys.decode_number(result, keys.NEXT_STEP)
+        next_step = keys.decode_number(await _wait_until_unlocked(store, result), keys.NEXT_STEP)
     raise UnavailableError(f"the outcome of the append at sequence={after_sequence + 1} is unknown")
+
+
+async def _wait_until_unlocked(store: TransactionStore, result: TransactionResult) -> TransactionResult:
+    """Return result, or a later read of keys.FRONTIER, that has no keys.LOG_LOCK.
+
+    Removing the lock is always safe, because its holder's commit also compares keys.SEQUENCE.
+    """
+    read, silent_count = keys.create_prefix_read(keys.FRONTIER), 0
+    while lock := result.values.get(keys.LOG_LOCK):
+        if lock.value != result.values[keys.EPOCH].value or silent_count >= MAX_SILENT_POLL_COUNT:
+            is_same_lock = RevisionCondition(keys.LOG_LOCK, lock.mod_revision)
+            result = await store.run_transaction([is_same_lock], [Delete(keys.LOG_LOCK), read], [read])
+            silent_count = 0
+            continue
+        await asyncio.sleep(LOCK_POLL_SECONDS)
+        heartbeat = result.values.get(keys.LEADER)
+        result = await store.run_transaction([], [read])
+        silent_count = silent_count + 1 if result.values.get(keys.LEADER) == heartbeat else 0
+    return result
 
 
 async def _run_append(
@@ -129,6 +161,7 @@ async def _run_append(
         [
             ValueCondition(keys.SEQUENCE, keys.encode_number(after_sequence)),
             ValueCondition(keys.NEXT_STEP, keys.encode_number(stored_events[0].effective_step + 1), "LESS"),
+            RevisionCondition(keys.LOG_LOCK, 0),
             *guard.conditions,
         ],
         [*writes, *guard.writes, Put(keys.SEQUENCE, keys.encode_number(last_sequence)), view_read],

@@ -23,6 +23,8 @@ NEXT_STEP = FRONTIER + "next-step"
 SEQUENCE = FRONTIER + "sequence"
 # Exists once a client has detected lost entries. The value is the reason for the resulting pause.
 ROLLBACK = FRONTIER + "rollback"
+# While this exists, no event is appended. The value is the epoch of its holder; see control.control_log.
+LOG_LOCK = FRONTIER + "log-lock"
 CALENDAR = PREFIX + "calendar"
 EVENTS = PREFIX + "events/"
 INCARNATIONS = PREFIX + "incarnations/"

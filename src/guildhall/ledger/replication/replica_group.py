@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 import time
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -134,10 +135,10 @@ class ReplicaGroup:
 
         Returns each such replica's response to the first request. The other replicas continue meanwhile.
         """
-        encoded = [msgspec.msgpack.encode(request) for request in requests]
+        encoders = _create_encoders(requests)
         pending = {
             self._tasks.start_redundant_task(
-                self._write_to_replica(name, encoded, response_type, adapt_requests)
+                self._write_to_replica(name, encoders, response_type, adapt_requests)
             ): name
             for name in self._names
         }
@@ -232,15 +233,19 @@ class ReplicaGroup:
                 return
 
     async def _write_to_replica(
-        self, name: str, requests: Sequence[bytes], response_type: type[T], adapt_requests: RequestAdapter
+        self,
+        name: str,
+        encoders: Sequence[Callable[[], bytes]],
+        response_type: type[T],
+        adapt_requests: RequestAdapter,
     ) -> T:
         async with self._write_locks[name]:
             if adapted := adapt_requests(name):
-                requests = [msgspec.msgpack.encode(request) for request in adapted]
+                encoders = _create_encoders(adapted)
             try:
                 responses = [
-                    await self._call_replica(name, request, response_type, FRAGMENT_TIMEOUT_SECONDS)
-                    for request in requests
+                    await self._call_replica(name, encode(), response_type, FRAGMENT_TIMEOUT_SECONDS)
+                    for encode in encoders
                 ]
             except UnavailableError:
                 # Each would otherwise time out in turn, ahead of a write that needs this replica's outcome.
@@ -272,6 +277,11 @@ def create_lost_blob_error(absence: Exception) -> ExpiredError:
     return ExpiredError(
         f"{absence}, because the backup of an earlier restore lacked it, or a release before 0.4.0 lost it"
     )
+
+
+def _create_encoders(requests: Sequence[ReplicaRequest]) -> list[Callable[[], bytes]]:
+    """Each encodes its request at the first call, so that the event loop runs between two large models."""
+    return [functools.cache(functools.partial(msgspec.msgpack.encode, request)) for request in requests]
 
 
 def _has_large_response(request: ReplicaRequest) -> bool:

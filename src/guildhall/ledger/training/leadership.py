@@ -165,17 +165,21 @@ class Leadership:
         if (leader := await self.read_leader()).name == self._name:
             await self._store.run_transaction([_create_fence(leader.epoch)], [Delete(keys.LEADER)])
 
-    async def begin_step(self, epoch: int, step: int, after_sequence: int) -> tuple[int, tuple[Event, ...]]:
+    async def begin_step(
+        self, epoch: int, step: int, after_sequence: int, *, locks_log: bool = False
+    ) -> tuple[int, tuple[Event, ...]]:
         """Mark step as begun. Return the pin: a revision, and all events after after_sequence up to it.
 
         A repeated begin writes nothing and pins its own, later snapshot, so a pin is never backdated.
+        With locks_log, later appends wait until a commit adds events, epoch is over, or its heartbeats stop.
         Raises FencedError if epoch is over.
         """
         next_step = keys.encode_number(step + 1)
+        lock_writes = [Put(keys.LOG_LOCK, keys.encode_number(epoch))] if locks_log else []
         reads = [Get(keys.EPOCH), Get(keys.ROLLBACK), control_log.create_event_read(after_sequence)]
         result = await self._store.run_transaction(
             [_create_fence(epoch), ValueCondition(keys.NEXT_STEP, next_step, "LESS")],
-            [Put(keys.NEXT_STEP, next_step), *reads],
+            [Put(keys.NEXT_STEP, next_step), *lock_writes, *reads],
             reads,
         )
         _verify_epoch(result, epoch)
@@ -225,11 +229,11 @@ class Leadership:
                 )
             conditions.append(create_version_condition(configuration.version))
         conditions += create_incarnation_conditions(incarnations)
-        writes = [Put(keys.HEAD, encode_stored_head(head))]
+        writes: list[Put | Delete] = [Put(keys.HEAD, encode_stored_head(head))]
         last_sequence = head.control_sequence - added_event_count
         if added_event_count:
             conditions.append(ValueCondition(keys.SEQUENCE, keys.encode_number(last_sequence)))
-            writes.append(Put(keys.SEQUENCE, keys.encode_number(head.control_sequence)))
+            writes += Put(keys.SEQUENCE, keys.encode_number(head.control_sequence)), Delete(keys.LOG_LOCK)
         result = await self._store.run_transaction(
             conditions,
             [*writes, control_log.create_event_trim(head.control_sequence)],

@@ -66,15 +66,21 @@ async def commit_model_change(ledger: LedgerClient, build_next_model: ModelBuild
     After UnavailableError the change may have committed. Any other error leaves the model as it was.
     """
     leadership = Leadership(ledger.store, LEADER_NAME, ledger.replicas)
+    # The lock delays every member's edits for the whole store, so the first attempt goes without it.
+    locks_log = False
     for _ in range(MAX_ATTEMPT_COUNT - 1):
-        # An orchestrator took over, a replica restarted, or an event was acknowledged during the store.
-        with contextlib.suppress(FencedError, ConflictError):
-            return await _lead_epoch(ledger, leadership, build_next_model)
-    return await _lead_epoch(ledger, leadership, build_next_model)
+        try:
+            return await _lead_epoch(ledger, leadership, build_next_model, locks_log)
+        except FencedError:
+            continue
+        except ConflictError:
+            # An event was acknowledged during the store, or a replica restarted.
+            locks_log = True
+    return await _lead_epoch(ledger, leadership, build_next_model, locks_log)
 
 
 async def _lead_epoch(
-    ledger: LedgerClient, leadership: Leadership, build_next_model: ModelBuilder
+    ledger: LedgerClient, leadership: Leadership, build_next_model: ModelBuilder, locks_log: bool
 ) -> ControlState:
     epoch, head = await leadership.acquire_epoch(await leadership.read_leader())
     heartbeats = asyncio.create_task(_send_heartbeats(leadership, epoch))
@@ -86,7 +92,7 @@ async def _lead_epoch(
         basis.restore.require_reconciliation()
         configuration = ledger.tracker.configuration
         model = await build_next_model(head, basis)
-        pins = await _begin_steps(leadership, epoch, head)
+        pins = await _begin_steps(leadership, epoch, head, locks_log)
         if apply_events(parent, pins[0].events).skills != basis.skills:
             raise ConflictError("a skill was registered during the model change; repeat it")
         pins[0] = _add_changes(pins[0], head, model.changes)
@@ -119,12 +125,14 @@ class _Pin:
     events: tuple[Event, ...]
 
 
-async def _begin_steps(leadership: Leadership, epoch: int, head: Head) -> list[_Pin]:
+async def _begin_steps(leadership: Leadership, epoch: int, head: Head, locks_log: bool) -> list[_Pin]:
     """Only the first pin has events. If a later one would, the commit fails on the length of the log."""
     end_version = get_checkpoint_version(head.model_version) + CHECKPOINT_INTERVAL
     pins: list[_Pin] = []
     for step in range(head.model_version, end_version):
-        revision, events = await leadership.begin_step(epoch, step, head.control_sequence)
+        revision, events = await leadership.begin_step(
+            epoch, step, head.control_sequence, locks_log=locks_log and not pins
+        )
         pins.append(_Pin(revision, () if pins else events))
     return pins
 
