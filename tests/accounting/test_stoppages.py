@@ -72,6 +72,17 @@ def test_task_is_stopped_if_it_was_never_learned(first_curve, second_curve, vers
     assert list_stopped_tasks(run.progress, run.control, run.version) == expected_tasks
 
 
+def test_replaced_held_out_set_does_not_stop_a_task_at_once():
+    run, results = Run(), []
+    run.append_changes(events.PolicyChanged(TrainingPolicy(pause_on_convergence=False)))
+    run.train_until(300, compute_learned_loss, compute_learned_loss)
+    run.append_changes(events.HeldOutSetReplaced("0" * 64))
+    for version in 400, 600:
+        run.train_until(version, lambda version: 0.69 + version / 10**5, compute_learned_loss)
+        results.append(list_stopped_tasks(run.progress, run.control, run.version))
+    assert results == [(), ("first",)]
+
+
 def test_task_with_its_own_head_is_compared_with_its_recorded_untrained_loss():
     run = Run()
     tasks = tuple(Task(name, ("drug",), kind="token-tagging") for name in ("first", "second"))

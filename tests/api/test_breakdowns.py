@@ -1,7 +1,7 @@
 """A month's breakdown, from entries whose costs are known."""
 
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -18,7 +18,7 @@ from guildhall.accounting.pay.currencies import Currency
 from guildhall.accounting.pay.month_totals import Boundary
 from guildhall.accounting.pay.sample_losses import LossCause
 from guildhall.accounting.pay.weighted_totals import measure_step
-from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxSkillLoss, Profile
+from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxSkillLoss, MaxTotalSkillGain, Profile
 from guildhall.accounting.records import encode_record
 from guildhall.api import breakdowns
 from guildhall.api.cost_wording import describe_cost
@@ -174,6 +174,17 @@ async def test_each_cause_has_its_cost_and_a_veto_names_its_skill(rule):
     }
     expected = '-62.50 EUR  Vetoes by your rule against improving the skill "pricing", in 64 of 1,024 steps'
     assert expected in format_breakdown(breakdown, Currency("EUR", 2))
+
+
+@run_async
+async def test_skill_is_named_as_an_excluded_task_only_if_a_task_has_its_name():
+    ledger = create_lossy_ledger()
+    task_name = ledger.control.manifest.model.tasks[0].name
+    rules = (*RULES, MaxTotalSkillGain("patient-risk", 0), MaxTotalSkillGain(task_name, 0))
+    ledger.get_profile = AsyncMock(return_value=Profile(1, rules))
+    assert ("excluded_tasks", ", ".join(sorted(["loans", task_name]))) in get_costs(
+        await ledger.create_breakdown()
+    )
 
 
 @run_async

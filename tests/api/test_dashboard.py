@@ -359,6 +359,37 @@ def test_pause_reason_is_shown_only_while_it_applies(cluster, page):
 
 
 @at_phone_width
+def test_skips_that_have_ended_are_counted(cluster, page):
+    explanation = {"entry_count": 100, "applied_count": 12, "net_score": 1, "causes": []}
+    page.route("**/explanation", lambda route: route.fulfill(json=explanation))
+    submit_token(page, cluster.admin.read_token("member-000"))
+    expect(page.locator("#explanation")).to_contain_text(
+        "Another 88 were skipped for causes that have ended."
+    )
+    expect(page.locator("#explanation")).not_to_contain_text("lost nothing")
+
+
+def test_quality_starts_at_the_first_value_and_separates_held_out_sets(cluster, page):
+    def update_points(body):
+        latest = body["points"][-1]
+        body["points"] = [
+            latest
+            | {
+                "version": version,
+                "first_comparable_version": 10 * (version > 10),
+                "tasks": {name: each | {"metric": version / 100} for name, each in latest["tasks"].items()},
+            }
+            for version in (4, 8, 12, 16)
+        ]
+
+    patch_response(page, "**/quality", update_points)
+    submit_token(page, cluster.admin.read_token("member-000"))
+    history = page.locator("#task-history")
+    expect(history).to_contain_text("changed at version 10. The values before and after are not comparable.")
+    expect(history.locator("svg").first.locator("polyline")).to_have_count(2)
+    expect(history).to_contain_text("At the start, version 4: accuracy 4.0%")
+
+
 def test_steps_between_visits_are_not_shown_as_losses(cluster, page):
     def update_entries(body):
         for entry in body["entries"]:

@@ -150,7 +150,7 @@ def test_probe_is_registered_without_its_other_columns(cluster, clients, page, s
     press_button(page, "Upload the examples")
     expect(status).to_contain_text("Registered patient-risk with 64 examples.")
     expect(page.locator("#skills")).to_contain_text(f"labels: {MARKUP}, low")
-    expect(page.locator("#rule-skill")).to_contain_text("patient-risk")
+    expect(page.locator("#rule-skill")).to_have_value("patient-risk")
     verify_probe(clients["member-000"], "patient-risk", path)
     assert not any("SECRET" in text or "Patient" in text for text in sent_texts)
 
@@ -207,6 +207,23 @@ def test_projected_rule_is_signed_and_shows_its_leak(cluster, clients, page, sen
     expect(page.locator("#profile")).to_contain_text("What still leaks")
     patch_response(page, "**/held-out-gains", lambda body: body["gains"].update(sentiment=12_345_678))
     expect(page.locator("#profile")).to_contain_text("lowered the model's error by 0.0123")
+    patch_response(page, "**/held-out-gains", lambda body: body["gains"].update(sentiment=0))
+    expect(page.locator("#profile")).to_contain_text("nothing has been measured under this rule yet")
+
+
+def test_infinite_limit_is_refused_and_a_draft_asks_before_a_reload(cluster, page):
+    sign_in(cluster, page, "member-001")
+    dialog_types = []
+    page.on("dialog", lambda dialog: (dialog_types.append(dialog.type), dialog.accept()))
+    page.reload()
+    choose_option(page.get_by_label("What do you want?"), "Veto each update that improves a skill")
+    type_text(page.locator("#rule-limit"), "1e999\n")
+    expect(page.locator("#rule-status")).to_contain_text("This limit is too large.")
+    type_text(page.locator("#rule-limit"), "0.5\n")
+    expect(page.locator("#draft")).to_contain_text("These changes are not saved")
+    assert dialog_types == []
+    page.reload()
+    assert dialog_types == ["beforeunload"]
 
 
 def test_rule_that_is_saved_during_a_pause_is_in_force_and_needs_no_key(cluster, clients, page):
@@ -246,9 +263,18 @@ def test_relaxation_is_signed_in_the_browser_and_accepted_by_the_node(
     key_input, key_path = page.get_by_label("Signing key file"), find_key_file(cluster, member_id)
     expect(key_input).to_be_focused()
     foreign_key = create_recovery_key(COOPERATIVE_NAME, member_id).create_signing_key()
+    damaged_paths = [tmp_path / f"{name}.key" for name in ("private_key", "signing_key", "signature")]
+    for path in damaged_paths:
+        value = re.search(rf'(?m)^{path.stem} = "(\w+)"', key_path.read_text())[1]
+        path.write_text(
+            key_path.read_text().replace(value, "" if path.stem == "signing_key" else value[::-1])
+        )
     for path, expected in (
+        (damaged_paths[0], "This key file is damaged"),
         (write_probe(tmp_path / "probe.csv", 4), "not a key file"),
+        (damaged_paths[1], "This key file is damaged"),
         (find_key_file(cluster, "member-000"), "not registered for member-002"),
+        (damaged_paths[2], "This key file is damaged"),
         (find_key_file(cluster, member_id, "recovery"), "This is the recovery key"),
         (write_key(tmp_path, foreign_key), "not registered for member-002"),
     ):

@@ -7,6 +7,8 @@ from guildhall.accounting.control.state import Member
 from guildhall.accounting.entries import SKIP_REASONS, Reason
 from guildhall.accounting.profiles import Profile
 from guildhall.api.explanations import explain_earnings
+from guildhall.cli.explain import _explain_latest_steps
+from guildhall.schemas.pay_schemas import Explanation
 
 NOW = datetime.now(UTC)
 
@@ -65,7 +67,43 @@ def test_causes_that_leave_no_entry_are_explained():
 
 
 def test_discount_and_negative_scores_are_explained():
-    standing = SimpleNamespace(discount=250, findings=["unverified_size", "repeats"], repeat_share=0.8)
+    standing = SimpleNamespace(
+        discount=250, norm_discount=0, findings=["unverified_size", "repeats"], repeat_share=0.8
+    )
     causes = explain_entries([create_entry("applied", score=score) for score in (5, -6)], standing)
     assert causes["discount"] == "The pay rules shrink each update by 25.0%; 80% of samples are repeats."
     assert "no_net_credit" in causes
+
+
+@pytest.mark.parametrize(
+    ("is_protected", "has_task_heads", "norm_discount", "expected"),
+    [
+        (True, False, 300, None),
+        (False, True, 300, None),
+        (True, False, 100, "The pay rules shrink each update by 30.0%, and its pay by 20.0%."),
+        (
+            False,
+            False,
+            300,
+            "The pay rules shrink each update by 30.0%; gradients have 2.0 times the expected norm.",
+        ),
+    ],
+)
+def test_discount_is_a_cause_only_if_it_lowers_the_pay(is_protected, has_task_heads, norm_discount, expected):
+    standing = SimpleNamespace(
+        discount=300, norm_discount=norm_discount, findings=["large_updates"], norm_ratio=2, repeat_share=0
+    )
+    entries = [create_entry("applied", score=5, path=[SimpleNamespace(is_protected=is_protected)])]
+    causes = explain_earnings(
+        Member(member_id="archive", index=0), entries, standing, None, NOW, has_task_heads
+    ).causes
+    assert {cause.code: cause.message for cause in causes}.get("discount") == expected
+
+
+@pytest.mark.parametrize(
+    ("skip_count", "expected"), [(0, "No skip, veto"), (29, "29 of these entries were skipped")]
+)
+def test_command_counts_the_skips_that_have_ended(capsys, skip_count, expected):
+    explanation = Explanation(entry_count=114 + skip_count, applied_count=114, net_score=1, causes=[])
+    _explain_latest_steps(SimpleNamespace(explain_earnings=lambda _: explanation), "archive", False)
+    assert capsys.readouterr().out.splitlines()[1].startswith(expected)

@@ -5,10 +5,12 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.control.events import MemberAdmitted, ProfileEdited
+from guildhall.accounting.control.events import HeldOutSetReplaced, MemberAdmitted, ProfileEdited
 from guildhall.accounting.profiles import DenyAll, Profile
+from guildhall.accounting.steps.progress import Progress
 from guildhall.api.reader import LedgerReader
-from guildhall.api.routes.models import get_quality
+from guildhall.api.routes.models import get_model, get_quality
+from guildhall.cli.losses import describe_loss
 from guildhall.errors import NotFoundError
 from guildhall.schemas.quality import TaskQuality
 from tests.support.coroutines import run_async
@@ -27,6 +29,32 @@ async def test_version_without_a_measured_loss_reports_the_last_due_one():
     reader = LedgerReader(ledger.replicas)
     losses = [await reader.get_validation_loss(ledger, version) for version in range(6)]
     assert losses == [0.9, 0.9, 0.9, 0.9, 0.5, 0.5]
+    context = SimpleNamespace(view=ledger, services=SimpleNamespace(reader=reader))
+    models = [await get_model(context, version) for version in (3, 4, 5)]
+    assert [describe_loss(each.validation_loss, each.version, each.measured_version) for each in models] == [
+        "validation loss 0.9000 at version 0",
+        "validation loss 0.5000",
+        "validation loss 0.5000 at version 4",
+    ]
+
+
+@run_async
+async def test_quality_has_the_first_measurement_and_marks_each_replaced_held_out_set():
+    ledger = MemoryLedger()
+    for version in range(1, 33):
+        if version in (11, 22):
+            await ledger.metadata.append_change(HeldOutSetReplaced(f"{version:064}"))
+        await ledger.commit_step()
+        ledger.replicas.records[-1] = replace(ledger.replicas.records[-1], task_losses=(0.5,))
+    ledger.replicas.get_progress = AsyncMock(return_value=Progress(earlier_best_versions=(4, 20)))
+    view = await ledger.metadata.read_view()
+    msgspec.structs.force_setattr(view.control.manifest, "held_out_interval", 2)
+    context = SimpleNamespace(view=view, services=SimpleNamespace(reader=LedgerReader(ledger.replicas)))
+
+    points = (await get_quality(context, point_count=5)).points
+
+    expected = {2: 0, 8: 0, 16: 11, 24: 22, 32: 22}
+    assert {point.version: point.first_comparable_version for point in points} == expected
 
 
 @pytest.mark.parametrize(("format_version", "expected"), [(2, 0.4), (3, 0.5)])

@@ -61,6 +61,9 @@ class MemoryReplicas:
         self.control_load_count += 1
         return (await self.get_state(head, head.model_version if version is None else version)).control
 
+    async def get_progress(self, head):
+        return Progress()
+
     async def get_pay_rules(self, head, version):
         return (await self.get_state(head, version)).control.pay_rules
 

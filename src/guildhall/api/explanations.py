@@ -58,6 +58,7 @@ def explain_earnings(
     standing: Standing | None,
     pause_reason: str | None,
     now: datetime,
+    has_task_heads: bool = False,
 ) -> Explanation:
     """entries are the member's latest. standing is None for a departed member."""
     applied_count = sum(entry.status == "applied" for entry in entries)
@@ -69,7 +70,9 @@ def explain_earnings(
         *_explain_exclusions(member, entries),
     ]
     if standing:
-        causes += _explain_standing(standing)
+        latest_path = next((entry.path for entry in reversed(entries) if entry.path), ())
+        is_norm_free = has_task_heads or any(visit.is_protected for visit in latest_path)
+        causes += _explain_standing(standing, (standing.norm_discount or 0) if is_norm_free else 0)
     if applied_count and net_score <= 0:
         message = (
             "Together, the applied updates did not lower the validation loss. That is normal once the model "
@@ -148,8 +151,12 @@ def _describe_verdict(entry: Entry, reason: str) -> str:
     return f"vetoed by {rule}: {VETO_CAUSES[reason]}."
 
 
-def _explain_standing(standing: Standing) -> Iterator[Cause]:
-    if standing.discount:
-        findings = [text for name, text in describe_findings(standing).items() if name != "unverified_size"]
+def _explain_standing(standing: Standing, free_discount: int) -> Iterator[Cause]:
+    """free_discount is the part of the discount that does not lower the pay."""
+    if paid_discount := standing.discount - free_discount:
+        omitted_names = ("unverified_size", "large_updates") if free_discount else ("unverified_size",)
+        findings = [text for name, text in describe_findings(standing).items() if name not in omitted_names]
         message = f"The pay rules shrink each update by {standing.discount / DISCOUNT_SCALE:.1%}"
+        if free_discount:
+            message += f", and its pay by {paid_discount / DISCOUNT_SCALE:.1%}"
         yield Cause("discount", "; ".join([message, *findings]) + ".")

@@ -1,5 +1,7 @@
 """Cached reads of the committed prefix that a view identifies."""
 
+import functools
+import itertools
 from dataclasses import dataclass
 
 import numpy as np
@@ -11,7 +13,7 @@ from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import StepRecord, compute_sha256, decode_record
 from guildhall.accounting.steps.balances import Balances
-from guildhall.accounting.steps.validation_draw import get_held_out_interval
+from guildhall.accounting.steps.validation_draw import get_held_out_interval, get_held_out_samples
 from guildhall.data.kinds import list_kinds
 from guildhall.errors import NotFoundError
 from guildhall.ledger.control.metadata import LedgerView
@@ -34,6 +36,7 @@ class LedgerReader:
         self._balances: LoadingCache[Balances] = LoadingCache(max_size=128)
         self._history_points: LoadingCache[HistoryPoint] = LoadingCache(max_size=4096)
         self._quality_points: LoadingCache[QualityPoint] = LoadingCache(max_size=2048)
+        self._comparison_starts: LoadingCache[int] = LoadingCache(max_size=1024)
 
     async def get_step(self, view: LedgerView, step: int) -> CommittedStep:
         """Step -1 is the genesis record. Raises NotFoundError for a step that view does not include."""
@@ -49,6 +52,32 @@ class LedgerReader:
         loss = (await self._find_measurement(view, version)).validation_loss
         assert loss is not None
         return loss
+
+    async def get_measured_version(self, view: LedgerView, version: int) -> int:
+        """Return the version to which the result of get_validation_loss belongs."""
+        return (await self._find_measurement(view, version)).model_version
+
+    async def list_comparison_starts(self, view: LedgerView) -> list[int]:
+        """Return 0, and the first version after each change of the model or of the held-out samples."""
+
+        async def read_basis(version: int) -> object:
+            control = await self._replicas.get_control_state(view.head, version)
+            return control.first_model_version, get_held_out_samples(control)
+
+        async def find_change(low: int, high: int) -> int:
+            basis = await read_basis(low)
+            while high - low > 1:
+                middle = (low + high) // 2
+                low, high = (middle, high) if await read_basis(middle) == basis else (low, middle)
+            return high
+
+        # Each earlier basis has one best version, so the next basis begins between two of those.
+        versions = (await self._replicas.get_progress(view.head)).earlier_best_versions
+        starts = [0]
+        for low, high in itertools.pairwise((*versions, view.head.model_version)):
+            load_start = functools.partial(find_change, low, high)
+            starts.append(await self._comparison_starts.get_value(_get_step_key(view, low), load_start))
+        return starts
 
     async def get_quality_point(self, view: LedgerView, version: int) -> QualityPoint:
         """Describe version, or else the last earlier one at which a measurement was due."""

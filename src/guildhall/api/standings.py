@@ -5,7 +5,7 @@ import numpy as np
 from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.control.quotas import allocate_batch, count_distinct_samples
 from guildhall.accounting.control.state import ControlState
-from guildhall.accounting.pay.discounts import compute_discounts
+from guildhall.accounting.pay.discounts import compute_discounts, compute_norm_discounts
 from guildhall.accounting.steps.standings import UNIT
 from guildhall.formats.standings import FlatRows, copy_rows
 from guildhall.schemas.pay_schemas import Standing
@@ -26,6 +26,7 @@ def describe_standings(
     quotas = allocation.rotate_quotas(step).tolist()
     distinct_counts = count_distinct_samples(members)
     discounts = compute_discounts(control.pay_rules, allocation, standings).tolist()
+    norm_discounts = compute_norm_discounts(control.pay_rules, allocation, standings).tolist()
     rows = copy_rows(standings, len(member_ids))
     described = []
     for position, member in enumerate(members):
@@ -49,6 +50,7 @@ def describe_standings(
             member_id=member.member_id,
             quota=quotas[position],
             discount=discounts[position],
+            norm_discount=norm_discounts[position],
             norm_ratio=norm_ratio,
             novelty_ratio=novelty_ratio,
             agreement_ratio=agreement_ratio,

@@ -28,6 +28,7 @@ TREASURER_ENTRY_FIELDS = frozenset(
 # The other fields are running averages, whose difference between two versions measures one update.
 TREASURER_STANDING_FIELDS = frozenset({"member_id", "quota", "discount", "findings"})
 MEMBER_STANDING_FIELDS = TREASURER_STANDING_FIELDS | {
+    "norm_discount",
     "norm_ratio",
     "novelty_ratio",
     "agreement_ratio",

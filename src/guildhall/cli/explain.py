@@ -58,6 +58,10 @@ def _explain_latest_steps(client: Client, member_id: str, as_json: bool) -> None
     )
     for cause in explanation.causes:
         print(f"- {cause.message}")
+    # The samples of excluded_tasks belong to entries that are counted already.
+    explained_count = sum(each.entry_count for each in explanation.causes if each.code != "excluded_tasks")
+    if ended_count := explanation.entry_count - explanation.applied_count - explained_count:
+        print(f"{ended_count:,} of these entries were skipped for causes that have ended.")
     if not explanation.causes:
-        print("These entries have no skips, vetoes or discounts.")
+        print("No skip, veto or discount limits the earnings now.")
     print("To see what a whole month paid and why, add --month YYYY-MM.")

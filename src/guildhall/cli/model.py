@@ -8,6 +8,7 @@ import msgspec
 import typer
 
 from guildhall.cli.connection import pass_client
+from guildhall.cli.losses import describe_loss
 from guildhall.cli.model_change import change_model
 from guildhall.cli.options import DialectOption
 from guildhall.client import Client
@@ -46,7 +47,8 @@ def export_model(
         model=manifest.model,
     )
     write_model_export(output_directory, metadata, client.download_weights(model.version))
-    typer.echo(f"Exported version {model.version} (validation loss {model.validation_loss:.4f}).")
+    loss_text = describe_loss(model.validation_loss, model.version, model.measured_version)
+    typer.echo(f"Exported version {model.version} ({loss_text}).")
 
 
 @app.command("predict")

@@ -70,6 +70,11 @@ def _create_table(standings: list[Standing]) -> Table:
         if standing.copied_member_id:
             findings.append(f"the latest copy matched {standing.copied_member_id}")
         discount = f"{standing.discount / DISCOUNT_SCALE:.1%}"
+        if standing.norm_discount:
+            findings.append(
+                f"the norms cause {standing.norm_discount / DISCOUNT_SCALE:.1%}, which lowers no pay for a "
+                "protected node or with other task kinds"
+            )
         table.add_row(standing.member_id, str(standing.quota), discount, "\n".join(findings))
     return table
 

@@ -13,6 +13,7 @@ from guildhall.accounting.control.months import load_time_zone
 from guildhall.accounting.manifest import Manifest
 from guildhall.accounting.steps.absences import LONG_ABSENCE_STEP_COUNT
 from guildhall.cli.connection import pass_client
+from guildhall.cli.losses import describe_loss
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
 from guildhall.data.kinds import list_kinds
@@ -37,7 +38,7 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
         print_json(msgspec.structs.asdict(health) | details)
         return
     status, history = health.status, client.get_history(point_count=2)
-    latest = history.points[-1]
+    latest = client.get_model(history.points[-1].version)
     print(f"Training: {_describe_training(health)}")
     if status.small_group_count:
         print(
@@ -46,9 +47,9 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
         )
     _print_stoppages(status)
     _print_missing_keys(client)
-    print(f"Model version: {latest.version}, validation loss {latest.validation_loss:.4f}")
-    best = client.get_best_model()
-    print(f"Best version: {best.version}, validation loss {best.validation_loss:.4f}")
+    for label, model in ("Model", latest), ("Best", client.get_best_model()):
+        loss_text = describe_loss(model.validation_loss, model.version, model.measured_version)
+        print(f"{label} version: {model.version}, {loss_text}")
     if history.steps_per_second is not None:
         print(f"Rate of the latest steps: {history.steps_per_second:.2f} per second")
     print(f"Leader: {status.leader or 'none'}, epoch {status.epoch}")

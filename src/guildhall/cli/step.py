@@ -9,6 +9,7 @@ import typer
 from rich.table import Column, Table
 
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
+from guildhall.cli.losses import describe_loss
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
 from guildhall.schemas import Entry, Visit
@@ -31,7 +32,8 @@ def show_step(
     if as_json:
         print_json(step)
         return
-    print(f"Step {step.step} of {step.month}: {step.scoring} scoring, loss {step.validation_loss:.4f}")
+    loss_text = describe_loss(step.validation_loss, step.step + 1, step.measured_version)
+    print(f"Step {step.step} of {step.month}: {step.scoring} scoring, {loss_text}")
     print(f"Hash: {step.hash}")
     _print_entries("Member", [entry.member_id for entry in step.entries], step.entries)
 

@@ -223,6 +223,8 @@ class ModelVersion(Struct, frozen=True):
     version: int
     sha256: str
     validation_loss: float
+    # The version whose held-out loss validation_loss is: this one, or the last earlier one that was measured.
+    measured_version: int | None = None
 
 
 class ModelManifest(Struct, frozen=True):
@@ -321,7 +323,7 @@ class SupplementaryNoise(Struct, frozen=True):
 
 
 class Step(Struct, frozen=True, kw_only=True):
-    """validation_loss and weights_sha256 describe model version step + 1."""
+    """weights_sha256 describes model version step + 1, and validation_loss describes measured_version."""
 
     step: int
     hash: str
@@ -338,6 +340,8 @@ class Step(Struct, frozen=True, kw_only=True):
     learning_rate: float
     validation_set: str
     validation_loss: float
+    # This is step + 1, or the last earlier version that was measured.
+    measured_version: int | None = None
     weights_sha256: str
     # What executed the model on the step's workers. Empty in records of format version 1.
     backends: tuple[str, ...] = ()

@@ -57,6 +57,9 @@ class Standing(Struct, frozen=True, kw_only=True):
     validation_share: float | None
     copied_member_id: str | None
     findings: list[str]
+    # The part of discount that only the norms cause. It lowers the pay only of an unprotected member, and
+    # only if all tasks are plain classification. It is null for a treasurer.
+    norm_discount: int | None = None
 
 
 class Cause(Struct, frozen=True):

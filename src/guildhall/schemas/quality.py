@@ -18,10 +18,12 @@ class QualityPoint(Struct, frozen=True, kw_only=True):
     """A model version, with the Unix time and the accounting month of the step that created it.
 
     tasks omits a task without held-out samples. A point with another first_model_version has another model.
+    Only points with the same first_comparable_version have the same model and held-out samples.
     """
 
     version: int
     first_model_version: int
+    first_comparable_version: int = 0
     timestamp: float
     month: str
     tasks: dict[str, TaskQuality]

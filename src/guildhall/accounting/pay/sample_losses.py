@@ -138,7 +138,7 @@ def attribute_losses(
         quota_loss -= losses[UNVERIFIED_SIZE].sample_count
     for cause, sample_count, step_count in (
         *_list_withheld_samples(sample, relative_quota),
-        *_list_excluded_samples(sample),
+        *_list_excluded_samples(sample, quotas.control),
         *_list_discounted_samples(sample, quotas.size_discounts.get(member_id, 0), quotas.control.pay_rules),
     ):
         losses[cause].sample_count += scale * sample_count
@@ -198,13 +198,20 @@ def _list_withheld_samples(
         )
 
 
-def _list_excluded_samples(sample: MemberEntries) -> Iterator[tuple[LossCause, Fraction, int]]:
+def _list_excluded_samples(
+    sample: MemberEntries, control: ControlState
+) -> Iterator[tuple[LossCause, Fraction, int]]:
     sample = sample.select_rows(
         (sample.entries["excluded_count"] > 0) & _has_supplied_samples(sample.entries)
     )
     for version in np.unique(sample.entries["exclusion_version"]).tolist():
         group = sample.select_rows(sample.entries["exclusion_version"] == version)
-        subject = ", ".join(sorted(get_omitted_task_names(sample.rules.get(version, ())))) or None
+        rules = sample.rules.get(version, ())
+        # A rule on a skill omits samples only if a task has the skill's name.
+        manifests = (control.get_manifest(int(step))[0] for step in group.steps[[0, -1]])
+        task_names = {task.name for manifest in manifests for task in manifest.model.tasks}
+        task_names.update(rule.task for rule in rules if isinstance(rule, ExcludeTask))
+        subject = ", ".join(sorted(get_omitted_task_names(rules) & task_names)) or None
         sample_count = DISCOUNT_SCALE * int(group.weights @ group.entries["excluded_count"])
         yield LossCause("excluded_tasks", "excluded_tasks", subject), Fraction(sample_count), len(group.steps)
 

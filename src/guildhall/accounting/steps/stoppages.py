@@ -30,7 +30,11 @@ def list_stopped_tasks(progress: Progress, control: ControlState, model_version:
         model.tasks[index].name for index in list_stopped_members(progress.task_absences, model_version)
     )
     convergence, best = progress.convergence, progress.best
-    if convergence and best and model_version - control.first_model_version >= MIN_PLATEAU_STEP_COUNT:
+    step_count = model_version - control.first_model_version
+    if convergence and any(each >= control.first_model_version for each in progress.earlier_best_versions):
+        # The losses on the replaced held-out samples are gone, so the new ones get as long as a new model.
+        step_count = convergence.step_count
+    if convergence and best and step_count >= MIN_PLATEAU_STEP_COUNT:
         untrained_losses = progress.untrained_losses or compute_untrained_losses(model)
         rows = zip(model.tasks, convergence.losses, best.losses, untrained_losses, strict=True)
         names.update(

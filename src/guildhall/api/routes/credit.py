@@ -104,6 +104,7 @@ async def get_step(context: RequestContext, step: UrlNumber) -> schemas.Step:
         learning_rate=record.learning_rate,
         validation_set=record.validation_set,
         validation_loss=await context.services.reader.get_validation_loss(context.view, step + 1),
+        measured_version=await context.services.reader.get_measured_version(context.view, step + 1),
         weights_sha256=record.weights_sha256,
         backends=record.backends,
         noise_sample_count=sum_noise_weights(entries, record.supplementary_noise) / SAMPLE_WEIGHT,

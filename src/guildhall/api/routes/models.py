@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator
 from typing import Annotated
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from guildhall import schemas
 from guildhall.accounting.entries import decode_entries
@@ -49,7 +50,8 @@ async def get_model(context: RequestContext, version: UrlNumber) -> schemas.Mode
     """Describe a committed model version, even one whose weights have expired."""
     record = (await context.services.reader.get_step(context.view, version - 1)).record
     loss = await context.services.reader.get_validation_loss(context.view, version)
-    return schemas.ModelVersion(version, record.weights_sha256, loss)
+    measured_version = await context.services.reader.get_measured_version(context.view, version)
+    return schemas.ModelVersion(version, record.weights_sha256, loss, measured_version)
 
 
 @group.add_operation("GET", "/v1/models/{version}/manifest", READERS)
@@ -88,11 +90,17 @@ async def get_history(
 async def get_quality(
     context: RequestContext, point_count: Annotated[int, Meta(ge=2, le=MAX_HISTORY_POINTS)] = 128
 ) -> Quality:
-    """Return each task's held-out loss and metric at up to point_count versions, and at each month's end."""
+    """Return each task's held-out loss and metric at point_count versions, the start and each month's end."""
     view = context.view
     versions = set(select_versions(view.head.model_version, point_count))
     versions.update(month.end_step for month in view.months if month.end_step)
+    # Version 0 has no values by task.
+    versions.add(min(view.control.get_manifest(0)[0].held_out_interval, view.head.model_version))
     points = [await context.services.reader.get_quality_point(view, version) for version in sorted(versions)]
+    starts = await context.services.reader.list_comparison_starts(view)
+    for index, point in enumerate(points):
+        start = max(point.first_model_version, *(each for each in starts if each <= point.version))
+        points[index] = replace(point, first_comparable_version=start)
     return Quality(list({point.version: point for point in points if point.tasks}.values()))
 
 

@@ -84,7 +84,8 @@ async def get_explanation(context: RequestContext, member_id: str) -> Explanatio
     page = await get_entries(context, member_id, start_step, EXPLAINED_STEP_COUNT)
     standing = next(iter(await _read_standings(context, member_id)), None)
     pause_reason = view.control.pause_reason or context.services.monitor.get_pause_reason(view)
-    return explain_earnings(member, page.entries, standing, pause_reason, datetime.now(UTC))
+    has_task_heads = view.control.manifest.model.has_task_heads
+    return explain_earnings(member, page.entries, standing, pause_reason, datetime.now(UTC), has_task_heads)
 
 
 @group.add_operation("GET", "/v1/months/{month}/breakdowns/{member_id}", READERS)

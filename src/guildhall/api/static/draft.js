@@ -1,7 +1,7 @@
 // The rules that a member is editing. They exist only in this page, and veto nothing until they are applied.
 
 import { handleAction, showStatus } from "./actions.js";
-import { fetchJson, loadCachedValue } from "./api.js";
+import { fetchJson, getToken, loadCachedValue } from "./api.js";
 import {
   createBadge,
   createButton,
@@ -18,6 +18,8 @@ import { RULE_CHOICES, describeRule } from "./wording.js";
 let profile = null;
 // Has baseVersion, baseRules and rules. It is null while it has no change, so that it follows the profile.
 let draft = null;
+// The skill that the menu selects as soon as it lists it.
+let newSkillName = null;
 
 const getRuleKey = (rule) => JSON.stringify(Object.entries(rule).sort());
 export const listOtherRules = (rules, others) =>
@@ -25,6 +27,10 @@ export const listOtherRules = (rules, others) =>
 export const hasSameRules = (first, second) =>
   !listOtherRules(first, second).length && !listOtherRules(second, first).length;
 export const fetchSkills = () => loadCachedValue("skills", () => fetchJson("/skills"));
+
+export function selectNewSkill(name) {
+  newSkillName = name;
+}
 
 export function getDraft() {
   const { memberId, version, rules } = profile;
@@ -63,6 +69,10 @@ export async function loadDraft({ identity, cooperative }) {
     "rule-skill",
     skills.filter((skill) => !skill.is_outdated).map((skill) => skill.name),
   );
+  if (skills.some((skill) => skill.name === newSkillName)) {
+    getElement("rule-skill").value = newSkillName;
+    newSkillName = null;
+  }
   getElement("editor-card").hidden = false;
   return createDraftContent;
 }
@@ -155,5 +165,9 @@ setContent(
 );
 showChoice();
 getElement("rule-choice").addEventListener("change", showChoice);
+// Signing out removes the token first, and must always clear the page.
+addEventListener("beforeunload", (event) => {
+  if (draft !== null && getToken() !== null) event.preventDefault();
+});
 getElement("draft").addEventListener("click", editDraft);
 handleAction("rule-form", "submit", "rule-status", addRule);

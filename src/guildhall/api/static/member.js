@@ -58,13 +58,18 @@ export async function loadExplanation({ identity, selection }) {
   const summary = [`${counts.join(" of ")} recent entries were applied.`];
   const notDueCount = explanation.causes.find((cause) => cause.code === "not_due")?.entry_count;
   if (notDueCount) summary.push(`Another ${formatInteger(notDueCount)} lay between visits, which costs nothing.`);
+  // The samples of excluded_tasks belong to entries that are counted already.
+  const endedCount = explanation.causes
+    .filter((cause) => cause.code !== "excluded_tasks")
+    .reduce((count, cause) => count - cause.entry_count, explanation.entry_count - explanation.applied_count);
+  if (endedCount > 0) summary.push(`Another ${formatInteger(endedCount)} were skipped for causes that have ended.`);
   const causes = explanation.causes.filter((cause) => !OMITTED_CAUSE_CODES.includes(cause.code));
   const profile = canReadProfiles(identity) ? await fetchJson(`/members/${selection.member}/profile`) : null;
   const items = await Promise.all(causes.map((cause) => loadCause(cause, profile?.rules, selection.member)));
   return [
     createHeading("What limits earnings now"),
     createNote(summary.join(" ")),
-    createList(items.length ? items : ["These entries lost nothing to vetoes, skips or discounts."]),
+    createList(items.length ? items : ["No skip, veto or discount limits the earnings now."]),
   ];
 }
 

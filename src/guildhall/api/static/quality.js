@@ -107,6 +107,15 @@ export async function loadTaskHistory(inputs) {
   ];
   const monthEnds = [...new Map(points.map((point) => [point.month, point])).values()].reverse();
   const rows = monthEnds.map((point) => [point.month, point.date, formatMetric(point), formatLoss(point)]);
+  const [first] = points;
+  const start = createNote(
+    `At the start, version ${formatInteger(first.version)}: ${metric.label} ${formatMetric(first)}, loss ${formatLoss(first)}.`,
+  );
+  const changes = [...new Set(points.map((point) => point.first_comparable_version))].slice(1).map((version) => {
+    const text = `The model or the held-out examples changed at version ${formatInteger(version)}.`;
+    return createNote(`${text} The values before and after are not comparable.`);
+  });
   const table = createTable({ Month: "", "Last measured": "detail", Result: "number", Loss: "number" }, rows);
-  return [createElement("div", { class: "figures" }, figures), createElement("div", { class: "scroll" }, table)];
+  const months = createElement("div", { class: "scroll" }, table);
+  return [createElement("div", { class: "figures" }, figures), ...changes, months, start];
 }

@@ -11,7 +11,7 @@ const BOTTOM = 128;
 const TICK_COUNT = 4;
 const MIN_MONTH_LABEL_WIDTH = 50;
 
-// points is not empty and in version order. Each has version, first_model_version, month, date, value and summary.
+// points is not empty and in version order. Each has version, first_comparable_version, month, date, value and summary.
 export function createQualityChart(points, { label, width, formatTick }) {
   const [first, last] = [points[0], points.at(-1)];
   const right = width - RIGHT_MARGIN;
@@ -43,8 +43,8 @@ export function createQualityChart(points, { label, width, formatTick }) {
     createMonthMarks(points, getX),
     createLabel(LEFT, HEIGHT - 6, "start", first === last ? "" : first.date),
     createLabel(right, HEIGHT - 6, "end", last.date),
-    // The values of two models are not comparable, so no line connects them.
-    [...Map.groupBy(points, (point) => point.first_model_version).values()].map(createLine),
+    // The values of two models or held-out sets are not comparable, so no line connects them.
+    [...Map.groupBy(points, (point) => point.first_comparable_version).values()].map(createLine),
     createSvgElement("circle", { cx: right, cy: getY(last.value), r: 3 }),
     points.map(createColumn),
   );

@@ -11,6 +11,7 @@ const CERTIFICATE_NAMES = ["recovery_key", "signing_key", "sequence", "signature
 // `guildhall key create` writes TOML whose values are also JSON.
 const ASSIGNMENT_PATTERN = /^(\w+) *= *(".*"|\d+) *\r?$/gm;
 const FILE_ADVICE = "Choose the file whose name ends in .signing.key.";
+const DAMAGED_TEXT = "This key file is damaged. Choose an intact copy.";
 
 const decodeHex = (text) => Uint8Array.from(text.match(/../g), (pair) => parseInt(pair, 16));
 const encodeHex = (buffer) => [...new Uint8Array(buffer)].map((byte) => byte.toString(16).padStart(2, "0")).join("");
@@ -33,7 +34,15 @@ export async function readSigningKey(file, context) {
   const privateKey = await crypto.subtle.importKey("pkcs8", encodedKey, ALGORITHM, false, ["sign"]).catch(() => {
     throw new InputError("This browser cannot sign with Ed25519. Use a current version.");
   });
-  return { privateKey, certificate: Object.fromEntries(CERTIFICATE_NAMES.map((name) => [name, fields[name]])) };
+  const certificate = Object.fromEntries(CERTIFICATE_NAMES.map((name) => [name, fields[name]]));
+  const signature = encodeHex(await crypto.subtle.sign(ALGORITHM, privateKey, encodeMessage("")));
+  const certifiedMessage = new TextEncoder().encode(`guildhall signing key\n${fields.signing_key}\n${fields.sequence}`);
+  const results = await Promise.all([
+    isOwnSignature(certificate, { statement: "", signature }),
+    isValidSignature(fields.recovery_key, fields.signature, certifiedMessage),
+  ]).catch(() => [false]);
+  if (results.includes(false)) throw new InputError(DAMAGED_TEXT);
+  return { privateKey, certificate };
 }
 
 async function readFields(file) {
@@ -76,9 +85,11 @@ export async function signStatement({ privateKey, certificate }, statement, cont
   return { certificate, statement, signature: encodeHex(signature) };
 }
 
-async function isOwnSignature(certificate, { statement, signature }) {
-  const publicKey = await crypto.subtle.importKey("raw", decodeHex(certificate.signing_key), ALGORITHM, false, [
-    "verify",
-  ]);
-  return crypto.subtle.verify(ALGORITHM, publicKey, decodeHex(signature), encodeMessage(statement));
+function isOwnSignature(certificate, { statement, signature }) {
+  return isValidSignature(certificate.signing_key, signature, encodeMessage(statement));
+}
+
+async function isValidSignature(key, signature, message) {
+  const publicKey = await crypto.subtle.importKey("raw", decodeHex(key), ALGORITHM, false, ["verify"]);
+  return crypto.subtle.verify(ALGORITHM, publicKey, decodeHex(signature), message);
 }

@@ -2,7 +2,7 @@
 
 import { handleAction } from "./actions.js";
 import { evictCachedValue, fetchJson, requestRefresh, sendJson } from "./api.js";
-import { fetchSkills } from "./draft.js";
+import { fetchSkills, selectNewSkill } from "./draft.js";
 import { createBadge, createElement, createList, createNote, getElement, setContent } from "./elements.js";
 import { InputError } from "./errors.js";
 import { formatCount, formatInteger } from "./format.js";
@@ -87,6 +87,7 @@ async function registerSkill() {
   const skill = await sendJson("PUT", `/skills/${name}`, body, options);
   getElement("probe-form").reset();
   clearUpload();
+  selectNewSkill(skill.name);
   evictCachedValue("skills");
   requestRefresh();
   const omission = probe.duplicate_count ? ` Repeated examples omitted: ${formatInteger(probe.duplicate_count)}.` : "";

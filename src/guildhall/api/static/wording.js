@@ -142,6 +142,7 @@ export function describeRunningTotal({ skill, limit }, { step, totalsBySkill }) 
 
 // gain is in score units.
 export function describeHeldOutGain(gain) {
+  if (Number(gain) === 0) return "What still leaks: nothing has been measured under this rule yet.";
   const change = Number(gain) / SCORE_UNITS_PER_LOSS;
   const size = Number(Math.abs(change).toPrecision(3));
   const effect =
