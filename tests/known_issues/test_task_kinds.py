@@ -9,6 +9,7 @@ from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.pay.month_values import ModelTasks
 from guildhall.data.synthetic import create_probe
 from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.label_products import compute_label_direction
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update
 from guildhall.models.factory import build_model
@@ -44,3 +45,13 @@ def test_visit_with_a_third_of_the_tokens_scores_at_most_half():
 
     short_visit = replace(rows[:128], lengths=rows.lengths[:128] // 3)
     assert compute_score(short_visit) <= compute_score(rows[:128]) / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the label direction omits the head for text")
+def test_label_product_of_a_protected_node_shows_shuffled_words():
+    model, task_count = build_model(MIXED_SPEC), len(MIXED_SPEC.tasks)
+    weights, rows = model.initial_weights, create_probe(MIXED_SPEC, 0, MIXED_SPEC.text_task_index, 32)
+    direction = compute_label_direction(model, weights, np.ones_like(weights), 0.003, 1024, [1] * task_count)
+    shuffled_rows = replace(rows, tokens=np.random.default_rng(0).permuted(rows.tokens, axis=1))
+    original, shuffled = (direction @ run_visit(model, weights, each) for each in (rows, shuffled_rows))
+    assert shuffled != original
