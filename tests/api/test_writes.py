@@ -6,7 +6,7 @@ import pytest
 
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
 from guildhall.data.batch import decode_batch
-from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
+from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, PermissionDeniedError
 from guildhall.member.skills import read_probe, verify_probe
 from guildhall.schemas.problems import AuthenticationError
 from guildhall.transport.certificates import create_key_and_request
@@ -95,6 +95,11 @@ def test_skill_is_immutable_and_private(clients):
         other.download_probe("private")
     with pytest.raises(InvalidInputError, match="not registered"):
         other.edit_profile("member-003", 0, [MaxSkillGain("private")])
+    other_skill = other.register_skill("private", other_examples := create_examples("other", 256))
+    assert other.register_skill("private", other_examples) == other_skill != skill
+    assert other.download_probe("private") != owner.download_probe("private")
+    with pytest.raises(PermissionDeniedError):
+        other.download_probe("private", member_id="member-002")
 
 
 def test_skill_with_its_own_labels_needs_no_task(clients, tmp_path):

@@ -37,6 +37,7 @@ def test_each_member_has_its_own_probe_under_a_shared_name(tmp_path):
                 (skill,) = client.list_skills()
                 assert (skill.name, skill.owner_id, skill.sample_count) == (NAME, member_id, size)
                 assert compute_sha256(client.download_probe(NAME)) == skill.probe
+                assert compute_sha256(auditor.download_probe(NAME, member_id=member_id)) == skill.probe
                 step = client.edit_profile(member_id, 0, RULES).effective_step
                 assert get_receipt(auditor, member_id).probes == {NAME: skill.probe}
                 wait_for_entry(cluster, member_id, lambda entry: entry.status == "applied", step + 4)

@@ -312,9 +312,13 @@ class Client:
         """Uploads all of file. data.probes.read_probe parses a file on this machine instead."""
         return self._call("POST", "/probe-examples", ProbeExamples, file)
 
-    def download_probe(self, name: str, model_version: int | None = None) -> bytes:
+    def download_probe(
+        self, name: str, model_version: int | None = None, member_id: str | None = None
+    ) -> bytes:
         """Return the input of data.batch.decode_batch."""
-        return self._download(f"{_get_skill_path(name)}/probe", model_version=model_version)
+        return self._download(
+            f"{_get_skill_path(name)}/probe", model_version=model_version, member_id=member_id
+        )
 
     def replace_validation_set(self, examples: Sequence[Example]) -> schemas.ValidationSet:
         body = schemas.ValidationSetRequest(list(examples))

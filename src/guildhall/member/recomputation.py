@@ -85,6 +85,7 @@ class UpdateRecomputer:
         self, client: Client, member_id: str, configs: Sequence[AgentConfig], model: schemas.ModelManifest
     ) -> None:
         self._client = client
+        self._owner_id = member_id
         self._first_version = model.first_version
         self.manifest = model.manifest
         _validate_configs(configs, client.get_member(member_id), self.manifest.model_digest)
@@ -287,7 +288,7 @@ class UpdateRecomputer:
             parts = split_probe(self._get_evaluator(skill).batch)
             part = parts.projection if name.endswith(PROJECTION_SUFFIX) else parts.held_out
             return create_probe_evaluator(self._model, part)
-        probe = self._client.download_probe(skill, self._first_version)
+        probe = self._client.download_probe(skill, self._first_version, self._owner_id)
         return create_probe_evaluator(self._model, decode_batch(probe))
 
 

@@ -44,7 +44,7 @@ def list_task_relations(client: Client, member_id: str) -> Iterator[TaskRelation
     model = build_exported_model(manifest.model, manifest.model_digest)
     weights, omitted_names = decode_weights(client.download_weights(version)), get_omitted_task_names(rules)
     for skill in sorted(get_skill_names(rules)):
-        if (probe := decode_batch(client.download_probe(skill, version))).has_own_labels:
+        if (probe := decode_batch(client.download_probe(skill, version, member_id))).has_own_labels:
             aucs = measure_task_aucs(model, weights, probe)
             min_auc = max(MIN_RELATED_AUC, 1 - MAX_ERROR_RATIO * (1 - max(aucs.values(), default=0)))
             for task in sorted(aucs.keys() - omitted_names, key=lambda name: (-aucs[name], name)):
