@@ -359,6 +359,12 @@ def test_pause_reason_is_shown_only_while_it_applies(cluster, page):
 
 
 @at_phone_width
+def test_loss_names_the_version_at_which_it_was_measured(cluster, page):
+    patch_response(page, "**/history", lambda body: body["points"][-1].update(measured_version=3))
+    submit_token(page, cluster.admin.read_token("member-000"))
+    expect(page.get_by_text("at version 3; ")).to_be_visible()
+
+
 def test_skips_that_have_ended_are_counted(cluster, page):
     explanation = {"entry_count": 100, "applied_count": 12, "net_score": 1, "causes": []}
     page.route("**/explanation", lambda route: route.fulfill(json=explanation))

@@ -107,3 +107,10 @@ def test_command_counts_the_skips_that_have_ended(capsys, skip_count, expected):
     explanation = Explanation(entry_count=114 + skip_count, applied_count=114, net_score=1, causes=[])
     _explain_latest_steps(SimpleNamespace(explain_earnings=lambda _: explanation), "archive", False)
     assert capsys.readouterr().out.splitlines()[1].startswith(expected)
+
+
+@pytest.mark.parametrize("norm_discount", [0, 300])
+def test_treasurer_learns_the_free_discount_from_the_latest_entry(norm_discount):
+    entry = SimpleNamespace(**vars(APPLIED), norm_discount=norm_discount)
+    standing = SimpleNamespace(discount=300, norm_discount=None, findings=[])
+    assert ("discount" in explain_entries([entry, ABSENT], standing)) == (norm_discount == 0)

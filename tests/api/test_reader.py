@@ -30,6 +30,7 @@ async def test_version_without_a_measured_loss_reports_the_last_due_one():
     losses = [await reader.get_validation_loss(ledger, version) for version in range(6)]
     assert losses == [0.9, 0.9, 0.9, 0.9, 0.5, 0.5]
     context = SimpleNamespace(view=ledger, services=SimpleNamespace(reader=reader))
+    assert (await reader.get_history_point(ledger, 5)).measured_version == 4
     models = [await get_model(context, version) for version in (3, 4, 5)]
     assert [describe_loss(each.validation_loss, each.version, each.measured_version) for each in models] == [
         "validation loss 0.9000 at version 0",

@@ -72,7 +72,13 @@ def explain_earnings(
     if standing:
         latest_path = next((entry.path for entry in reversed(entries) if entry.path), ())
         is_norm_free = has_task_heads or any(visit.is_protected for visit in latest_path)
-        causes += _explain_standing(standing, (standing.norm_discount or 0) if is_norm_free else 0)
+        if standing.norm_discount is None:
+            # A treasurer's standing lacks this part, which each applied entry records if it is free.
+            free_discounts = (each.norm_discount for each in reversed(entries) if each.status == "applied")
+            free_discount = min(standing.discount, next(free_discounts, 0))
+        else:
+            free_discount = standing.norm_discount if is_norm_free else 0
+        causes += _explain_standing(standing, free_discount)
     if applied_count and net_score <= 0:
         message = (
             "Together, the applied updates did not lower the validation loss. That is normal once the model "

@@ -112,6 +112,7 @@ class LedgerReader:
                 version=version,
                 timestamp=step.record.timestamp,
                 validation_loss=await self.get_validation_loss(view, version),
+                measured_version=await self.get_measured_version(view, version),
                 applied_count=counts[Status.APPLIED],
                 vetoed_count=counts[Status.VETOED],
                 skipped_count=counts[Status.SKIPPED],

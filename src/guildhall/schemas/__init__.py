@@ -240,6 +240,8 @@ class HistoryPoint(Struct, frozen=True, kw_only=True):
     version: int
     timestamp: float
     validation_loss: float
+    # See ModelVersion.
+    measured_version: int | None = None
     applied_count: int
     vetoed_count: int
     skipped_count: int

@@ -62,8 +62,9 @@ function createColumn(point, previousVersion, getX) {
     y -= height;
     return createSvgElement("rect", { class: status, x, y, width: 0.8 * width, height });
   });
+  const lossSource = point.measured_version < point.version ? ` at version ${formatInteger(point.measured_version)}` : "";
   const summary = [
-    `Version ${formatInteger(point.version)}: loss ${point.validation_loss.toFixed(4)}`,
+    `Version ${formatInteger(point.version)}: loss ${point.validation_loss.toFixed(4)}${lossSource}`,
     ...STATUSES.map((status, index) => `${counts[index]} ${STATUS_LABELS[status]}`),
   ];
   const tooltip = createSvgElement("title", {}, summary.join(", "));

@@ -40,11 +40,12 @@ export function createPauseNotice({ health }) {
 export function createMetrics({ cooperative, health, history }) {
   const { status } = health;
   const [initialLoss, latestLoss] = [0, -1].map((index) => history.points.at(index).validation_loss);
+  const lossDetail = `at version ${formatInteger(history.points.at(-1).measured_version)}; ${initialLoss.toFixed(4)} at version 0`;
   const stepRate = getPauseReason(health) !== null || !health.is_leader_alive ? 0 : history.steps_per_second;
   const agentCounts = [health.connected_agent_count, health.enrolled_node_count].map(formatInteger);
   return [
     createMetric("Model version", formatInteger(status.model_version), `${status.steps_in_flight} in flight`),
-    createMetric("Validation loss", latestLoss.toFixed(4), `${initialLoss.toFixed(4)} at version 0`),
+    createMetric("Validation loss", latestLoss.toFixed(4), lossDetail),
     createMetric("Steps per second", stepRate?.toFixed(2) ?? "–", `${cooperative.policy.scoring} scoring`),
     createMetric("Agents connected", agentCounts.join(" / "), formatCount(cooperative.member_count, "member")),
     createMetric("Open month", status.open_month, `time zone ${cooperative.manifest.time_zone}`),
