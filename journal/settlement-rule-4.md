@@ -84,8 +84,9 @@ Three months of 4,000 members take 0.25 s of arithmetic, against 0.19 s under ve
 
 - Without recorded tasks, a whole task of shuffled pairs earns in full. Its rate was 4% of the archives', against the honest clinics' 7%, and both were clearly positive. Only the task's held-out loss shows it, and no entry names a protected member's task.
 - For the same reason, data that no discount finds earns in full in a model with several learned tasks, unless its task is recorded. That includes forged updates, and a protected node's random words, whose steadily negative scores version 3 did not pay. Honest pair embeddings have such scores too.
-- With task heads, random labels earn in full in a month that ends before their discount starts, which took up to 100 steps.
-- An honest task that the model fails to learn looks like one with random labels.
+- With task heads, random labels earn most of a share in a month that ends before or soon after their discount starts. That took up to 100 steps in our runs, and 220 for pair classification in [later ones](label-test-limits.md#clusters).
+- Whole tasks of random multi-label or regression targets earned up to 100% in those runs, because learning their frequencies lowers the loss by more than a tenth.
+- An honest task that the model has not learned yet looks like one with random labels. Its members earned 42 to 71% in one such month, and a stricter test of the loss would make that common.
 - In a classification model, a solved task's small updates can look like memorized rows, unless the task is recorded.
 - One of two members still gains up to 36% by training alone. The ledger is the same as if the other had an outage, and half of the batch is no small step.
 - If the members that remain after a departure are worth less than a fifth of those that left, the hundredth step afterward moves more than 5%.

@@ -13,6 +13,8 @@ from guildhall.learning.label_products import compute_label_direction
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update
 from guildhall.models.factory import build_model
+from tests.accounting.test_quality import create_noisy_steps
+from tests.accounting.test_smoothed_rule import THREE_TASKS, compute_relative_pay
 from tests.support.random_steps import create_step, get_percentages, settle_months
 from tests.support.task_kinds import MIXED_SPEC
 
@@ -55,3 +57,24 @@ def test_label_product_of_a_protected_node_shows_shuffled_words():
     shuffled_rows = replace(rows, tokens=np.random.default_rng(0).permuted(rows.tokens, axis=1))
     original, shuffled = (direction @ run_visit(model, weights, each) for each in (rows, shuffled_rows))
     assert shuffled != original
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its scores equal those of random labels")
+def test_honest_task_that_is_not_learned_yet_earns_in_full():
+    model_tasks = ModelTasks(has_heads=True, suspicions={"topic": 0, "entailment": 1000})
+    month = create_noisy_steps([1000] * 6 + [20] * 2, [1000] * 6 + [300] * 2)
+    assert min(compute_relative_pay(month, model_tasks=model_tasks)) >= 85
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a low mean discount raises little suspicion")
+def test_random_labels_whose_discount_starts_late_in_the_month_earn_little():
+    rates = [1000] * 7 + [0]
+    month = create_noisy_steps(rates, 500, 260) + create_noisy_steps(rates, 500, 40, discount=[0] * 7 + [990])
+    assert compute_relative_pay(month, model_tasks=THREE_TASKS)[7] <= 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an honest task can have such scores too")
+def test_harmful_updates_that_no_discount_finds_earn_little_without_a_recorded_task():
+    """These are the scores per sample of real text, and of a protected node's uniformly random words."""
+    month = create_noisy_steps([11_000] * 7 + [-15_000], 5000)
+    assert compute_relative_pay(month, model_tasks=THREE_TASKS)[7] <= 20
