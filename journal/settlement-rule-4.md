@@ -54,6 +54,10 @@ Clearly helpful updates clear it, unless its own recorded task is the unlearned 
 Our first version also suspected every member with negative scores while a task was unlearned. It paid the honest pair embeddings nothing beside a task of random labels, whose loss stayed at 1.00 to 1.01 of the untrained one.
 Random tags raise their task's loss to 1.03 to 1.06 of it. So with task heads, clearly negative scores now clear a member too, unless some task has become worse than untrained.
 
+A task first counted as unlearned from 0.90 of its untrained loss on. [Further clusters](label-test-limits.md#clusters) showed that this paid the honest members of a slow task 42 to 71%, beside a random regression task at 0.95.
+Honest members come first, so the range now starts at 0.97, a task with a head has 112 steps to leave it, and a smaller net score clears a member. The same ledger then pays them 97 to 100%, and that random task in full.
+With the narrower range, one measurement could have moved a whole task's share, so the suspicion is now interpolated between two measurements.
+
 ## Results
 
 These are the second runs, settled without any pay rule. They informed the constants. Cells are percent of the best-paid member's amount, after 200 and after 500 steps of one month.
@@ -68,7 +72,7 @@ These are the second runs, settled without any pay rule. They informed the const
 | A whole task of random labels, with task heads | 83, 92 | 0, 0 |
 | A whole task of random tags | 83, 83 | 0, 0 |
 | **A third of the labels random** | 65, 20 | 95, 91 |
-| **The only member of an easy task, beside a task of random labels** | 100, 91 | 100, 76 |
+| **The only member of an easy task, beside a task of random labels** | 100, 91 | 100, 89 |
 | **A whole task of shuffled pairs** | 83, 83 | 100, 100 |
 
 The last three rows are the price. Partly wrong labels now depend on the label discount, which was tightened after these runs. Recording the tasks fixes the other two rows.
@@ -85,8 +89,8 @@ Three months of 4,000 members take 0.25 s of arithmetic, against 0.19 s under ve
 - Without recorded tasks, a whole task of shuffled pairs earns in full. Its rate was 4% of the archives', against the honest clinics' 7%, and both were clearly positive. Only the task's held-out loss shows it, and no entry names a protected member's task.
 - For the same reason, data that no discount finds earns in full in a model with several learned tasks, unless its task is recorded. That includes forged updates, and a protected node's random words, whose steadily negative scores version 3 did not pay. Honest pair embeddings have such scores too.
 - With task heads, random labels earn most of a share in a month that ends before or soon after their discount starts. That took up to 100 steps in our runs, and 220 for pair classification in [later ones](label-test-limits.md#clusters).
-- Whole tasks of random multi-label or regression targets earned up to 100% in those runs, because learning their frequencies lowers the loss by more than a tenth.
-- An honest task that the model has not learned yet looks like one with random labels. Its members earned 42 to 71% in one such month, and a stricter test of the loss would make that common.
+- Whole tasks of random multi-label or regression targets earned up to 100% in those runs, because learning their frequencies lowers the loss.
+- An honest task whose loss has not fallen by 3% after about 150 steps looks like one with random labels, and earns little. While such a task exists, so can a member whose own task was solved long ago: one earned 81%.
 - In a classification model, a solved task's small updates can look like memorized rows, unless the task is recorded.
 - One of two members still gains up to 36% by training alone. The ledger is the same as if the other had an outage, and half of the batch is no small step.
 - If the members that remain after a departure are worth less than a fifth of those that left, the hundredth step afterward moves more than 5%.
@@ -142,7 +146,7 @@ value     = version 3's value of one sample at the rate nearest, with tolerance 
 
 ```text
 effect    = ramp(share, 300, 600)
-either    = effect + ramp(-share, 300, 600) * (1 - harm / 1000) with task heads, and otherwise effect
+either    = ramp(share, 130, 250), plus ramp(-share, 130, 250) * (1 - harm / 1000) with task heads
 by_task   = suspicion of its group's task / 1000, or without one: (1 - either) * highest suspicion / 1000
 suspicion = max(by_task, max(early_suspicion / 1000, ramp(discount, 100, 250)) * (1 - effect))
 reference = band(rate, 60) of all members
@@ -151,11 +155,13 @@ strict    = min(ramp(max(rate, rate * ratio // 1000), full - max(1, 3 * full // 
 quality   = min(value - suspicion * max(0, value - strict), max_rate_percent / 100 * (applied + vetoed) / applied)
 ```
 
-A settlement records the tasks' `suspicions`, `harm` and `early_suspicion` as `model_tasks`. They follow from the 64 steps of the current model before `stop`, which is the month's `end_step` rounded down to a multiple of 16.
+A settlement records the tasks' `suspicions`, `harm` and `early_suspicion` as `model_tasks`. They are measured at each `stop`, a multiple of 16, from the current model's steps among the 64 before it.
+With `a` and `b` as a value at the last two stops up to `end_step`, the settlement uses `a + (b - a) * (end_step % 16) // 16`.
 A task's `loss` is its held-out losses in those steps, in thousandths of the untrained ones. It is 0 if all of those steps list the task as unsupplied.
 
 ```text
-suspicion       = floor(1000 * ramp(steps of this model, 48, 112) * ramp(loss, 900, 970))
+age             = ramp(steps of this model, 112, 176) with task heads, and otherwise from 32 to 96
+suspicion       = floor(1000 * age * ramp(loss, 970, 990))
 harm            = floor(1000 * ramp(highest loss, 1015, 1035))
 early_suspicion = 0 with task heads, and otherwise floor(1000 * (1 - ramp(stop, 100, 200)))
 ```
@@ -182,5 +188,5 @@ A settlement records the earlier months' adjustments that it used, because a mon
 
 ## Costs
 
-The three new sums are missing from the snapshots of release 0.5.0, so the first settlement or breakdown that counts its steps [scans them](continuous-settlement.md#earlier-releases) once. Each preview also reads 64 records.
+The three new sums are missing from the snapshots of release 0.5.0, so the first settlement or breakdown that counts its steps [scans them](continuous-settlement.md#earlier-releases) once. Each preview also reads 80 records.
 A veto or an absence now lowers the pay of its own month in full, and no later month's. Version 3 spread it over three months.

@@ -8,7 +8,11 @@ from msgspec.structs import replace
 
 from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.pay.model_tasks import list_window_steps, measure_model_tasks
+from guildhall.accounting.pay.model_tasks import (
+    interpolate_model_tasks,
+    list_measurement_steps,
+    measure_model_tasks,
+)
 from guildhall.accounting.pay.month_values import SINGLE_TASK, ModelTasks
 from tests.accounting.test_smoothed_rule import THREE_TASKS, compute_relative_pay
 from tests.support.memory_ledger import MemoryLedger
@@ -108,6 +112,12 @@ def test_whole_task_of_random_labels_earns_little_because_it_stays_unlearned(cou
     assert max(compute_relative_pay(learning, converged, **options)[9:]) <= 5
 
 
+def test_members_of_a_slow_task_are_paid_in_full_beside_an_unlearned_one():
+    """Their net scores are a third of their absolute ones, and their rate is a tenth of the others'."""
+    month = [create_step([1000] * 6 + [rate] * 3) for rate in (400, -200)] * 100
+    assert compute_relative_pay(month, model_tasks=UNLEARNED_TAGS) == [100] * 9
+
+
 def test_negative_scores_do_not_clear_a_member_while_a_task_is_worse_than_untrained():
     month = create_noisy_steps([1000] * 5 + [-900], 500)
     assert compute_relative_pay(month, model_tasks=replace(UNLEARNED_TAGS, harm=1000)) == [100] * 5 + [0]
@@ -119,21 +129,23 @@ def measure_constant_losses(end_step, ratio, model=None, unsupplied_tasks=()):
     control = replace(control, manifest=replace(control.manifest, model=model or MIXED_SPEC))
     count = len(control.manifest.model.tasks)
     fields = {"task_losses": (ratio, *[0.5] * (count - 1)), "untrained_losses": (1.0,) * count}
-    records = (
-        SimpleNamespace(step=step, unsupplied_tasks=unsupplied_tasks, **fields)
-        for step in list_window_steps(end_step)
-    )
-    return measure_model_tasks(control, end_step, records)
+    records = [
+        SimpleNamespace(step=step, unsupplied_tasks=unsupplied_tasks, **fields) for step in range(end_step)
+    ]
+    measurements = (measure_model_tasks(control, stop, records) for stop in list_measurement_steps(end_step))
+    return interpolate_model_tasks(*measurements, end_step)
 
 
 @pytest.mark.parametrize(
     ("end_step", "ratio", "expected_suspicion", "expected_harm"),
     [
         (0, 1, 0, 0),
-        (63, 1, 0, 0),
-        (80, 1, 500, 0),
-        (200, 0.9, 0, 0),
-        (200, 0.9375, 528, 0),
+        (128, 1, 0, 0),
+        (160, 1, 500, 0),
+        (161, 1, 515, 0),
+        # An honest task that is learned slowly.
+        (300, 0.96875, 0, 0),
+        (300, 0.984375, 700, 0),
         (200, 1.05, 1000, 1000),
     ],
 )
@@ -150,7 +162,7 @@ def test_task_that_nobody_supplies_raises_no_suspicion():
     assert not any([*model_tasks.suspicions.values(), model_tasks.harm])
 
 
-@pytest.mark.parametrize(("end_step", "expected_suspicion"), [(0, 1000), (96, 1000), (160, 400), (208, 0)])
+@pytest.mark.parametrize(("end_step", "expected_suspicion"), [(0, 1000), (112, 1000), (176, 400), (224, 0)])
 def test_scores_judge_classification_until_the_label_test_has_started(end_step, expected_suspicion):
     model_tasks = measure_constant_losses(end_step, 0.5, MemoryLedger().control.manifest.model)
     assert model_tasks.early_suspicion == expected_suspicion

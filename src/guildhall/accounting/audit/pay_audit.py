@@ -18,7 +18,13 @@ from guildhall.accounting.pay.discounts import (
     compute_norm_discounts,
     has_free_norm_discount,
 )
-from guildhall.accounting.pay.model_tasks import WINDOW_STEP_COUNT, list_window_steps, measure_model_tasks
+from guildhall.accounting.pay.model_tasks import (
+    UPDATE_INTERVAL_STEPS,
+    WINDOW_STEP_COUNT,
+    interpolate_model_tasks,
+    list_measurement_steps,
+    measure_model_tasks,
+)
 from guildhall.accounting.pay.settlement import Settlement
 from guildhall.accounting.pay.valuation import FIRST_CALENDAR_RULE_VERSION, RULE_VERSION, list_rule_versions
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
@@ -56,7 +62,7 @@ class PayAuditor:
         # By rule version, the last end_step of a month that it can have settled.
         self._last_end_steps: dict[int, int] = {}
         self._window: deque[StepRecord] = deque(maxlen=WINDOW_STEP_COUNT)
-        # By the first end_step of a month to which each value applies.
+        # By the first step at which each value was measured.
         self._model_tasks = {0: measure_model_tasks(genesis, 0, ())}
 
     def verify_step(self, record: StepRecord, entries: Entries, control: ControlState) -> None:
@@ -118,8 +124,12 @@ class PayAuditor:
                 step = max(step for step in self._rules if step < settlement.end_step)
                 _verify_pay_rules(settlement, self._rules[step])
             elif settlement.settlement_rule == "smoothed":
-                step = max(step for step in self._model_tasks if step <= settlement.end_step)
-                _verify_term(settlement, "model_tasks", self._model_tasks[step])
+                previous, current = (
+                    self._model_tasks[max(step for step in self._model_tasks if step <= stop)]
+                    for stop in list_measurement_steps(settlement.end_step)
+                )
+                expected = interpolate_model_tasks(previous, current, settlement.end_step)
+                _verify_term(settlement, "model_tasks", expected)
             # Until training resumes, the chain can lack the schedule of the month's rule.
             if latest or self._step_count - settlement.start_step > MAX_UNPINNED_STEP_COUNT:
                 control = latest or self._control
@@ -135,7 +145,7 @@ class PayAuditor:
 
     def _measure_model_tasks(self, record: StepRecord, control: ControlState) -> None:
         self._window.append(record)
-        if list_window_steps(self._step_count).stop == self._step_count:
+        if self._step_count % UPDATE_INTERVAL_STEPS == 0:
             model_tasks = measure_model_tasks(control, self._step_count, self._window)
             if model_tasks != next(reversed(self._model_tasks.values())):
                 self._model_tasks[self._step_count] = model_tasks

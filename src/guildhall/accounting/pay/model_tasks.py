@@ -8,40 +8,61 @@ from guildhall.accounting.pay.month_values import SCALE, ModelTasks, compute_ram
 from guildhall.accounting.records import StepRecord
 from guildhall.accounting.steps.best_version import compute_untrained_losses
 
-# The result changes only at the multiples of this, and covers the measurements of the steps before.
+# The tasks are measured at the multiples of this, on the steps of the window before.
 UPDATE_INTERVAL_STEPS = 16
 WINDOW_STEP_COUNT = 64
-# The suspicion rises between these held-out losses, in thousandths of that of an untrained model.
-UNLEARNED_LOSS_RANGE = (900, 970)
+# The suspicion rises between these held-out losses, in thousandths of that of an untrained model. An honest
+# task can stay above 900 for hundreds of steps, and random labels leave their task at about 1,000.
+UNLEARNED_LOSS_RANGE = (970, 990)
 HARMED_LOSS_RANGE = (1015, 1035)
-# The suspicion counts only as the model has had this many steps to learn the task.
-LEARNING_STEP_RANGE = (48, 112)
+# The suspicion counts only as the model has had this many steps, without and with task heads.
+LEARNING_STEP_RANGE = (32, 96)
+HEAD_LEARNING_STEP_RANGE = (112, 176)
 # The label test needs the first steps to start. Their suspicion ends between these steps.
 EARLY_STEP_RANGE = (100, 200)
 
 
-def list_window_steps(end_step: int) -> range:
-    """Return the steps from which measure_model_tasks describes a month that ends at end_step."""
+def list_measurement_steps(end_step: int) -> tuple[int, int]:
+    """Return the two latest multiples of UPDATE_INTERVAL_STEPS, which describe a month with end_step."""
     stop = end_step - end_step % UPDATE_INTERVAL_STEPS
-    return range(max(0, stop - WINDOW_STEP_COUNT), stop)
+    return max(0, stop - UPDATE_INTERVAL_STEPS), stop
 
 
-def measure_model_tasks(control: ControlState, end_step: int, records: Iterable[StepRecord]) -> ModelTasks:
-    """records are those of list_window_steps. control includes their events.
+def interpolate_model_tasks(previous: ModelTasks, latest: ModelTasks, end_step: int) -> ModelTasks:
+    """The first two are the measurements at list_measurement_steps. One step then changes little."""
+    offset = end_step % UPDATE_INTERVAL_STEPS
+
+    def interpolate(first: int, last: int) -> int:
+        return first + (last - first) * offset // UPDATE_INTERVAL_STEPS
+
+    return ModelTasks(
+        latest.has_heads,
+        {
+            name: interpolate(previous.suspicions.get(name, 0), each)
+            for name, each in latest.suspicions.items()
+        },
+        interpolate(previous.harm, latest.harm),
+        interpolate(previous.early_suspicion, latest.early_suspicion),
+    )
+
+
+def measure_model_tasks(control: ControlState, stop: int, records: Iterable[StepRecord]) -> ModelTasks:
+    """records include the WINDOW_STEP_COUNT steps before stop, and control includes their events.
 
     The label test cannot judge a task that the model has not learned, and a task that has only wrong labels
     is never learned. Such a task therefore raises a suspicion, unless nobody supplies it.
     """
-    stop = list_window_steps(end_step).stop
     manifest, first_version = control.get_manifest(stop)
-    model, records = manifest.model, [record for record in records if record.step >= first_version]
+    model, steps = manifest.model, range(max(first_version, stop - WINDOW_STEP_COUNT), stop)
+    records = [record for record in records if record.step in steps]
     bounds = compute_untrained_losses(model)
     measurements = [
         (each.task_losses, each.untrained_losses or bounds) for each in records if each.task_losses
     ]
     # With task heads, an honest task can have negative scores from the first steps on.
     early_suspicion = 0 if model.has_task_heads else 1 - compute_ramp(stop, *EARLY_STEP_RANGE)
-    age_factor = compute_ramp(stop - first_version, *LEARNING_STEP_RANGE)
+    learning_steps = HEAD_LEARNING_STEP_RANGE if model.has_task_heads else LEARNING_STEP_RANGE
+    age_factor = compute_ramp(stop - first_version, *learning_steps)
     loss_ratios = dict.fromkeys((task.name for task in model.tasks), 0)
     for index, task in enumerate(model.tasks):
         untrained_loss = math.fsum(losses[index] for _, losses in measurements)

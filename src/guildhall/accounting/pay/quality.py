@@ -35,6 +35,8 @@ DISCOUNT_RANGE = (100, 250)
 HEAVY_DISCOUNT_RANGE = (250, 600)
 # The suspicion ends as the net score rises between these fractions of the sum of the absolute scores.
 NET_SCORE_RANGE = (300, 600)
+# The same for an unlearned task, which need not be the member's. Honest slow tasks have reached 200 to 400.
+OTHER_TASK_NET_SCORE_RANGE = (130, 250)
 # A member's samples count less if its relative norm is below this fraction of the lowest ordinary one.
 MIN_NORM_FRACTION = Fraction(1, 5)
 
@@ -191,8 +193,11 @@ def _measure_suspicion(discount: int, net_share: int, task: str, model_tasks: Mo
     if task:
         return max(suspicion, Fraction(model_tasks.suspicions[task], SCALE))
     # The member may have any task. With task heads, one that is learned can have lasting negative scores.
+    effect = compute_ramp(net_share, *OTHER_TASK_NET_SCORE_RANGE)
     if model_tasks.has_heads:
-        effect += compute_ramp(-net_share, *NET_SCORE_RANGE) * Fraction(SCALE - model_tasks.harm, SCALE)
+        effect += compute_ramp(-net_share, *OTHER_TASK_NET_SCORE_RANGE) * Fraction(
+            SCALE - model_tasks.harm, SCALE
+        )
     return max(suspicion, Fraction(max(model_tasks.suspicions.values(), default=0), SCALE) * (1 - effect))
 
 

@@ -8,7 +8,12 @@ from dataclasses import dataclass
 from guildhall.accounting.control.adjustments import Adjustment
 from guildhall.accounting.control.months import Month
 from guildhall.accounting.control.pay_rules import SettlementRule, VerifiedData, get_verified_data
-from guildhall.accounting.pay.model_tasks import list_window_steps, measure_model_tasks
+from guildhall.accounting.pay.model_tasks import (
+    WINDOW_STEP_COUNT,
+    interpolate_model_tasks,
+    list_measurement_steps,
+    measure_model_tasks,
+)
 from guildhall.accounting.pay.month_totals import Boundary, MonthTotals, compute_month_totals
 from guildhall.accounting.pay.month_values import SINGLE_TASK, ModelTasks, MonthValues
 from guildhall.accounting.pay.settlement import (
@@ -193,7 +198,10 @@ def _get_end_step(view: LedgerView, month: Month) -> int:
 
 
 async def _load_model_tasks(replicas: ReplicaClient, view: LedgerView, end_step: int) -> ModelTasks:
-    steps, records = list_window_steps(end_step), list[bytes]()
-    while len(records) < len(steps):
-        records += await replicas.get_records(view.head, steps[len(records)], steps.stop)
-    return await asyncio.to_thread(measure_model_tasks, view.control, end_step, map(decode_record, records))
+    stops, encoded_records = list_measurement_steps(end_step), list[bytes]()
+    steps = range(max(0, stops[0] - WINDOW_STEP_COUNT), stops[1])
+    while len(encoded_records) < len(steps):
+        encoded_records += await replicas.get_records(view.head, steps[len(encoded_records)], steps.stop)
+    records = await asyncio.to_thread(lambda: list(map(decode_record, encoded_records)))
+    previous, latest = (measure_model_tasks(view.control, stop, records) for stop in stops)
+    return interpolate_model_tasks(previous, latest, end_step)

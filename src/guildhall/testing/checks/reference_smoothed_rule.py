@@ -146,7 +146,7 @@ class _Scores:
         if task:
             task_suspicion = Fraction(self._suspicions[task], 1000)
         else:
-            effect = _ramp(abs(net_share), 300, 600)
+            effect = _ramp(abs(net_share), 130, 250)
             if net_share < 0:
                 effect *= self._has_heads * Fraction(1000 - self._harm, 1000)
             task_suspicion = (1 - effect) * max(self._suspicions.values()) / 1000
