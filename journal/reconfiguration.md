@@ -151,6 +151,7 @@ Removed replicas never rejoin, so damage to them adds up. If all replicas of an 
 | There are 3 or 5 replicas. | With an even number, half of them could commit while one restarts. |
 | The replicas that stay must be ready, and a majority both before and after each step. | Otherwise `apply` refuses the change. Start or repair the replica that it names. |
 | When one of three replicas moves, the old one stops voting just before the new one starts. | If another replica fails in that second, the ledger [pauses](../docs/operations.md#recovery) until it is back. |
+| A change from three replicas to five needs all three. | Without one of them, the ledger commits, but the [change waits](bugs/growth-stops-ledger.md). |
 | Each change keeps one replica and one worker at their addresses and ports. | New processes and offline agents find the others through them. Move those two in a second change. |
 | `model` is the ledger's [current model](../docs/models.md#change-the-model), and no member has `nodes`. | Only a new deployment can create those. |
 

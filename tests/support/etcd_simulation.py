@@ -14,7 +14,12 @@ from guildhall.config.cluster import ADOPTED_VERSION, ClusterConfiguration, get_
 from guildhall.ledger.etcd.supervisor.commit_position import CommitPosition
 from guildhall.ledger.etcd.supervisor.generations import derive_member_id, get_first_term, split_cluster_id
 from guildhall.ledger.etcd.supervisor.guard import Guard, Inspect, Register, RunMember
-from guildhall.ledger.etcd.supervisor.membership import MAX_STEP_COUNT, AddMember, plan_membership_step
+from guildhall.ledger.etcd.supervisor.membership import (
+    MAX_STEP_COUNT,
+    AddMember,
+    count_required_members,
+    plan_membership_step,
+)
 from guildhall.ledger.etcd.supervisor.messages import Phase, Report
 from tests.support.etcd_model import BOOTSTRAP_DIGEST, BOOTSTRAP_LOG, ModelCluster, get_position
 
@@ -205,6 +210,14 @@ class Node:
             if member_id:
                 return member_id
             step = plan_membership_step(self.name, membership)
+            if required_count := count_required_members(self.name, step, membership):
+                for name, expected_id in membership.member_ids.items():
+                    member = yield from self.call_peer(self.simulation.nodes[name], lambda node: node.member)
+                    required_count -= bool(
+                        member and (member.cluster_id, member.member_id) == (cluster_id, expected_id)
+                    )
+                if required_count > 0:
+                    return None
             result = yield from self.call_peer(peer, Node._commit_step, step)
             member_id = step == AddMember(self.name) and result and result[0] == cluster_id and result[1]
         return None

@@ -34,6 +34,8 @@ class Readiness(Struct, frozen=True):
     request_error: str = ""
     # Whether the replica only has to copy steps or files to become ready.
     is_catching_up: bool = False
+    # The store must have every file up to this model version, and may be copying later ones.
+    required_version: int | None = None
 
     @property
     def problem(self) -> str | None:
@@ -41,14 +43,25 @@ class Readiness(Struct, frozen=True):
         if self.status is None:
             return f"unreachable: {self.request_error}"
         # Neither waiting nor keeping another replica running would bring back a lost asset.
-        is_repairing = self.status.pending_repair_count > len(self.status.lost_assets)
+        version = self.required_version
+        is_complete = version is not None and self.status.complete_model_version >= version
+        is_repairing = not is_complete and self.status.pending_repair_count > len(self.status.lost_assets)
         return self.status.pause_reason or ("repairing" if is_repairing else None)
 
 
 async def fetch_readiness(
-    topology: Topology, tls: TlsConfig, tracker: ConfigurationTracker | None = None
+    topology: Topology,
+    tls: TlsConfig,
+    tracker: ConfigurationTracker | None = None,
+    earlier: Mapping[str, Readiness] | None = None,
 ) -> dict[str, Readiness]:
-    """Return the readiness of each replica, by name. tracker is updated if the ledger serves."""
+    """Return the readiness of each replica, by name. tracker is updated if the ledger serves.
+
+    earlier is the previous result of the same wait, whose head the stores must reach instead of the current
+    one: a distant replica always lacks the last seconds' models while training is fast.
+    """
+    versions = (state.required_version for state in (earlier or {}).values())
+    required_version = max((version for version in versions if version is not None), default=None)
     tracker = tracker or ConfigurationTracker(topology)
     timeout_seconds = PROBE_TIMEOUT * topology.failure_timeout_seconds
     head_versions = await _read_head_versions(tracker, tls, timeout_seconds)
@@ -58,7 +71,9 @@ async def fetch_readiness(
         while True:
             results = await replicas.get_status_results()
             states = {
-                name: _create_readiness(name, result, head_versions, is_voter=name in configuration.voters)
+                name: _create_readiness(
+                    name, result, head_versions, required_version, is_voter=name in configuration.voters
+                )
                 for name, result in results.items()
             }
             # Under load, a healthy store can briefly be behind the head or have files to check.
@@ -81,9 +96,10 @@ async def wait_for_replicas(
     deadline = time.monotonic() + timeout_seconds
     tracker = ConfigurationTracker(config.topology)
     problems = {replica.name: "" for replica in config.topology.replicas if replica.name in names}
+    states: dict[str, Readiness] = {}
     while problems:
         check_running(problems)
-        states = await fetch_readiness(config.topology, config.tls, tracker)
+        states = await fetch_readiness(config.topology, config.tls, tracker, states)
         if unlisted_names := problems.keys() - states.keys():
             return dict.fromkeys(sorted(unlisted_names), UNLISTED_PROBLEM)
         problems = {name: problem for name in problems if (problem := states[name].problem)}
@@ -97,7 +113,12 @@ async def wait_for_replicas(
 
 
 def _create_readiness(
-    name: str, status: ReplicaStatus | BaseException, head_versions: Mapping[str, int], *, is_voter: bool
+    name: str,
+    status: ReplicaStatus | BaseException,
+    head_versions: Mapping[str, int],
+    required_version: int | None,
+    *,
+    is_voter: bool,
 ) -> Readiness:
     is_serving = name in head_versions
     if isinstance(status, BaseException):
@@ -111,7 +132,9 @@ def _create_readiness(
     head_version = head_versions.get(name, min(head_versions.values(), default=0))
     if status.model_version < head_version:
         status = replace(status, pause_reason=f"{name} has not reached model_version={head_version}")
-    readiness = Readiness(status, is_serving)
+    if required_version is None and head_versions:
+        required_version = head_version
+    readiness = Readiness(status, is_serving, required_version=required_version)
     return replace(readiness, is_catching_up=readiness.problem is not None)
 
 

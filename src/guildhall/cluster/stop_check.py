@@ -53,8 +53,9 @@ async def _find_remedy(
     deadline = time.monotonic() + REJOIN_TIMEOUT * topology.failure_timeout_seconds
     running_names: set[str] = set()
     poll_count = 0
+    states: dict[str, Readiness] = {}
     while True:
-        states = await fetch_readiness(topology, config.tls, tracker)
+        states = await fetch_readiness(topology, config.tls, tracker, states)
         problems = {name: state.problem for name, state in states.items() if name not in names}
         has_majority = tracker.configuration.has_majority
         is_quorum_ready = has_majority([name for name, problem in problems.items() if problem is None])

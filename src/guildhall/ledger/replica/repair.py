@@ -21,6 +21,10 @@ Key = TypeVar("Key", int, str)
 
 # Overlaps the peers' round trips with local fsync calls.
 CONCURRENT_BLOB_COPIES = 4
+# A distant replica misses steps while training is fast, so its copies in flight grow with the round trip.
+BLOB_COPIES_PER_ROUND_TRIP_SECOND = 128
+MAX_CONCURRENT_BLOB_COPIES = 32
+MAX_CONCURRENT_BLOB_BYTES = 64 << 20
 # While the writer is overloaded, the pause after such copies is this multiple of their duration.
 OVERLOAD_IDLE_RATIO = 4
 
@@ -39,7 +43,9 @@ class Repairer:
         writer: Writer,
         peers: ReplicaClient,
         get_limit_reason: Callable[[], str | None] = lambda: None,
+        round_trip_seconds: float = 0.0,
     ) -> None:
+        self._round_trip_seconds = round_trip_seconds
         self._get_limit_reason = get_limit_reason
         self._history = history
         self._store = history.store
@@ -51,6 +57,12 @@ class Repairer:
     def count_pending_repairs(self) -> int:
         """Includes the assets that repair_assets has not queued yet, but no lost ones."""
         return self._queue.pending_count + len(self._history.list_assets() - self._known_assets)
+
+    def find_complete_version(self) -> int:
+        """Return the model version up to which the store has every file that a peer can supply, or -1."""
+        if self._history.list_assets() - self._known_assets:
+            return -1
+        return self._queue.find_complete_version(self._history.core.committed_version)
 
     async def repair_assets(self) -> None:
         assets = self._history.list_assets()
@@ -77,27 +89,39 @@ class Repairer:
 
     async def repair_blobs(self) -> None:
         """Newest first, because recovery needs those. Has no effect until the retention policy is known."""
-        if self._history.retention is not None:
+        if self._history.retention is None:
+            return
+        queue, versions = self._queue, self._queue.incomplete_versions.copy()
+        queue.incomplete_versions -= versions
+        first_version = min(versions, default=0)
+        try:
             await self._drain_queue(
-                self._queue.incomplete_segments, self._complete_segment, is_descending=True
+                queue.incomplete_segments, self._complete_segment, first_version, is_descending=True
             )
+        except BaseException:
+            queue.incomplete_versions.add(first_version)
+            raise
 
     async def _drain_queue(
-        self, queue: set[Key], repair: Callable[[Key], Awaitable[None]], *, is_descending: bool
+        self,
+        queue: set[Key],
+        repair: Callable[[Key], Awaitable[None]],
+        first_version: int = 0,
+        *,
+        is_descending: bool,
     ) -> None:
+        """first_version is the first model version that the keys can concern."""
         first_error: Exception | None = None
         for key in sorted(queue, reverse=is_descending):
             # Removed before the repair, so that damage reported meanwhile is not forgotten.
             if key in queue:
                 queue.remove(key)
-                self._queue.active_count += 1
                 try:
-                    await repair(key)
+                    with self._queue.track_repair(first_version):
+                        await repair(key)
                 except (GuildhallError, OSError) as error:
                     queue.add(key)
                     first_error = first_error or error
-                finally:
-                    self._queue.active_count -= 1
         if first_error:
             raise first_error
 
@@ -142,7 +166,7 @@ class Repairer:
                 self._store, self._peers, self._get_head(), versions, last_hash
             )
             await asyncio.to_thread(self._store.delete_mismatched_blobs, records)
-            self._queue.incomplete_segments.add(segment_index)
+            self._queue.add_segment(segment_index)
             await asyncio.to_thread(self._store.replace_segment, segment_index, records)
             logger.info("restored the records of segment_index=%d", segment_index)
         await asyncio.to_thread(self._history.link_previous_segment, segment_index, records[0])
@@ -170,12 +194,13 @@ class Repairer:
     async def _complete_segment(self, segment_index: int) -> None:
         blobs = await asyncio.to_thread(self._list_needed_blobs, segment_index)
         if blobs and segment_index in self._queue.damaged_segments:
-            self._queue.incomplete_segments.add(segment_index)
+            self._queue.add_segment(segment_index)
             blobs = [blob for blob in blobs if self._history.core.get_state(blob[0])]
         errors: list[BaseException] = []
-        for offset in range(0, len(blobs), CONCURRENT_BLOB_COPIES):
+        copy_count = self._choose_copy_count()
+        for offset in range(0, len(blobs), copy_count):
             start_time = time.monotonic()
-            copies = [self._copy_blob(*blob) for blob in blobs[offset : offset + CONCURRENT_BLOB_COPIES]]
+            copies = [self._copy_blob(*blob) for blob in blobs[offset : offset + copy_count]]
             errors += filter(None, await asyncio.gather(*copies, return_exceptions=True))
             # One blob that no peer holds must not block the others, but unreachable peers end the attempt.
             if len(errors) > 2 * CONCURRENT_BLOB_COPIES:
@@ -183,6 +208,13 @@ class Repairer:
             await self._yield_to_writes(time.monotonic() - start_time)
         if errors:
             raise errors[0]
+
+    def _choose_copy_count(self) -> int:
+        state = self._history.get_committed_state()
+        blob_bytes = 4 * state.control.manifest.parameter_count if state else MAX_CONCURRENT_BLOB_BYTES
+        copy_count = round(self._round_trip_seconds * BLOB_COPIES_PER_ROUND_TRIP_SECOND)
+        max_count = min(MAX_CONCURRENT_BLOB_COPIES, MAX_CONCURRENT_BLOB_BYTES // blob_bytes)
+        return max(CONCURRENT_BLOB_COPIES, min(copy_count, max_count))
 
     async def _yield_to_writes(self, copy_seconds: float) -> None:
         end_time = time.monotonic() + OVERLOAD_IDLE_RATIO * copy_seconds

@@ -24,7 +24,7 @@ async def scrub_store(history: History) -> None:
     for segment_index in range(get_segment_index(history.core.committed_version), -1, -1):
         await asyncio.to_thread(history.store.prepare_scrub, segment_index)
         if history.is_sealed(segment_index) and not await _run_check(_check_records, history, segment_index):
-            history.repairs.incomplete_segments.add(segment_index)
+            history.repairs.add_segment(segment_index)
             continue
         for version in reversed(get_segment_versions(segment_index)):
             if version <= history.core.committed_version and not history.is_expired(version):

@@ -79,6 +79,8 @@ class ReplicaServer:
         self._configuration = ClusterConfiguration.from_topology(config.topology)
         # That of _configuration before the latest view was read.
         self._view_configuration_version = 0
+        # The head's model version in the first view that was read under that configuration.
+        self._configuration_model_version = 0
         self._config = config
         self._metadata = metadata
         self._get_etcd_pause_reason = get_etcd_pause_reason
@@ -90,7 +92,13 @@ class ReplicaServer:
         self._writer = Writer(self._history, peers)
         self._sweeper = Sweeper(self._store)
         self._capacity = CapacityMonitor(config.name, config.max_storage_bytes, config.min_free_bytes)
-        self._repairer = Repairer(self._history, self._writer, peers, self._capacity.get_limit_reason)
+        self._repairer = Repairer(
+            self._history,
+            self._writer,
+            peers,
+            self._capacity.get_limit_reason,
+            config.topology.round_trip_seconds,
+        )
         # Read from etcd by this process. The head of a request may be one that a restore has abandoned.
         self._latest_head: Head | None = None
         self._has_unknown_request_head = False
@@ -235,6 +243,8 @@ class ReplicaServer:
     def _get_status(self) -> messages.ReplicaStatus:
         lost_assets = tuple(sorted(self._history.repairs.lost_assets))
         repair_count = self._count_pending_repairs()
+        complete_version = self._repairer.find_complete_version() if self._is_view_current else -1
+        is_complete = complete_version >= self._configuration_model_version
         return messages.ReplicaStatus(
             model_version=self._core.committed_version,
             storage_bytes=self._capacity.storage_bytes,
@@ -250,7 +260,8 @@ class ReplicaServer:
             pending_repair_count=repair_count + len(lost_assets),
             lost_assets=lost_assets,
             configuration_version=self._get_stored_version(),
-            complete_configuration_version=0 if repair_count else self._view_configuration_version,
+            complete_model_version=complete_version,
+            complete_configuration_version=self._view_configuration_version if is_complete else 0,
             process_nonce=self._process_nonce,
         )
 
@@ -385,6 +396,8 @@ class ReplicaServer:
             head = min(view.head, state.head, key=lambda head: head.model_version)
             self._history.update_retention(replace(view, head=head))
             self._is_view_current = True
+            if configuration_version != self._view_configuration_version:
+                self._configuration_model_version = view.head.model_version
             self._view_configuration_version = configuration_version
             IS_CONVERGED.set(state.progress.has_converged(view.control))
 

@@ -98,11 +98,8 @@ class Writer:
         async with self._catch_up_lock:
             if await self._has_head(head):
                 return
-            self._history.repairs.active_count += 1
-            try:
+            with self._history.repairs.track_repair(self._core.committed_version + 1):
                 await self._copy_missing_steps(head, candidates)
-            finally:
-                self._history.repairs.active_count -= 1
 
     async def copy_blob(self, head: Head, record: StepRecord, kind: BlobKind) -> None:
         """Fetch the blob from a peer, unless an intact copy is stored."""

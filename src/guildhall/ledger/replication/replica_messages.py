@@ -202,9 +202,11 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     pending_repair_count: int = 0
     # The SHA-256 of each asset that the replica lacks and no peer had. pending_repair_count includes them.
     lost_assets: tuple[str, ...] = ()
+    # No pending repair concerns this model version or an earlier one, except for lost_assets.
+    complete_model_version: int = -1
     # The version of the ClusterConfiguration on the replica's disk.
     configuration_version: int = 0
-    # The replica holds everything that was committed before this version of it; 0 while repairs are pending.
+    # The replica holds everything that was committed before this version of it, or else this is 0.
     complete_configuration_version: int = 0
     # Random, so that a replica can tell whether its address leads to itself.
     process_nonce: str = ""

@@ -7,6 +7,7 @@ completes it. A delayed request can thus only remove a member that is already re
 An addition has no condition. A delayed one adds a member that never starts, which only enlarges the quorum.
 """
 
+import asyncio
 import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -14,7 +15,7 @@ from dataclasses import dataclass, replace
 import msgspec
 
 from guildhall.config import ReplicaEndpoint, Topology
-from guildhall.config.cluster import ClusterConfiguration
+from guildhall.config.cluster import ClusterConfiguration, get_majority_size
 from guildhall.errors import ConflictError, UnavailableError
 from guildhall.ledger.etcd.client.gateway import Gateway, ResponseHeader
 from guildhall.ledger.etcd.supervisor.generations import create_peer_url, get_replica_name, split_cluster_id
@@ -85,6 +86,17 @@ def plan_membership_step(name: str, membership: Membership) -> MembershipStep:
             return AddMember(name if name in missing_names else missing_names[0])
     member_id = member_ids[surplus_names[0] if surplus_names else name]
     return ClaimRemoval(member_id, membership.claim_revision, configuration.version)
+
+
+def count_required_members(name: str, step: MembershipStep, membership: Membership) -> int:
+    """Return how many members must run before name executes step, or 0 if the quorum keeps its size.
+
+    name starts its member only after one more commit, so the others must be a quorum of the enlarged set.
+    An addition for another replica cannot wait, because name itself may be the member that is stopped.
+    """
+    quorum_size = get_majority_size([*membership.member_ids, name])
+    is_enlarged = step == AddMember(name) and quorum_size > get_majority_size(membership.member_ids)
+    return quorum_size if is_enlarged else 0
 
 
 class _Member(msgspec.Struct, rename={"member_id": "ID", "peer_urls": "peerURLs"}):
@@ -168,6 +180,8 @@ class MembershipEditor:
             if member_id:
                 return member_id
             step = plan_membership_step(name, membership)
+            if required_count := count_required_members(name, step, membership):
+                await self._check_running_members(membership, required_count)
             added_id = await self._execute_step(step, membership)
             member_id = added_id if step == AddMember(name) else None
         raise UnavailableError(f"other replicas interrupted the replacement of {name}'s member")
@@ -182,6 +196,27 @@ class MembershipEditor:
             ):
                 return
             await self._execute_step(plan_membership_step(self._replica.name, membership), membership)
+
+    async def _check_running_members(self, membership: Membership, required_count: int) -> None:
+        stopped_names = set(membership.member_ids)
+
+        async def probe_member(replica: ReplicaEndpoint) -> None:
+            with contextlib.suppress(UnavailableError):
+                header = (await self._create_gateway(replica).read_status()).header
+                if (header.cluster_id, header.member_id) == (
+                    self._cluster_id,
+                    membership.member_ids[replica.name],
+                ):
+                    stopped_names.remove(replica.name)
+
+        await asyncio.gather(
+            *map(probe_member, membership.configuration.select_replicas(membership.member_ids))
+        )
+        if len(membership.member_ids) - len(stopped_names) < required_count:
+            raise UnavailableError(
+                f"adding the member of {self._replica.name} would stop the ledger: "
+                f"start or reconnect {', '.join(sorted(stopped_names))}"
+            )
 
     async def _execute_step(self, step: MembershipStep, membership: Membership) -> int | None:
         """Return the ID of an added member."""
