@@ -1,6 +1,7 @@
 """Interrupts a model change between its store and its commit, on real replicas."""
 
 import asyncio
+import threading
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from guildhall.accounting.control.events import ProfileEdited
 from guildhall.accounting.entries import Reason, decode_entries
 from guildhall.accounting.profiles import MaxUpdateNorm
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
+from guildhall.cluster import model_change
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.model_change import ModelChange
 from guildhall.ledger.client import LedgerClient
@@ -64,7 +66,15 @@ async def change_model_with_faults(config, spec):
             assert len(weights) == len(checkpoint.second_moment) == control.manifest.parameter_count
 
 
-def test_interrupted_change_has_no_effect_and_a_concurrent_edit_is_pinned(tmp_path):
+def test_interrupted_change_has_no_effect_and_a_concurrent_edit_is_pinned(tmp_path, monkeypatch):
+    create_second_moment = model_change.create_second_moment
+
+    def create_moment_in_thread(*arguments):
+        # This takes seconds with a large model, and the event loop sends the heartbeats.
+        assert threading.current_thread() is not threading.main_thread()
+        return create_second_moment(*arguments)
+
+    monkeypatch.setattr(model_change, "create_second_moment", create_moment_in_thread)
     spec = create_test_spec(2, 1, api_count=1)
     with LocalCluster.create(tmp_path / "cluster", spec) as cluster:
         cluster.start([*cluster.list_names("ledger"), *cluster.list_names("api")])

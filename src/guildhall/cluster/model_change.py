@@ -89,15 +89,13 @@ class ModelChange:
         async def build_next_model(head: Head, control: ControlState) -> NextModel:
             plan = await self.create_plan(ledger.replicas, head, control)
             for batch in filter(None, (pool, held_out_set, *plan.probes)):
-                await ledger.replicas.put_asset(encode_batch(batch))
+                await ledger.replicas.put_asset(await asyncio.to_thread(encode_batch, batch))
             loss, gradient = await asyncio.to_thread(evaluator.compute_gradient_eagerly, plan.weights)
+            moment = await asyncio.to_thread(
+                create_second_moment, gradient, self._model.moment_part_starts, self._model.moment_factor
+            )
             return NextModel(
-                changes=plan.changes,
-                weights=plan.weights,
-                second_moment=create_second_moment(
-                    gradient, self._model.moment_part_starts, self._model.moment_factor
-                ),
-                validation_loss=loss,
+                changes=plan.changes, weights=plan.weights, second_moment=moment, validation_loss=loss
             )
 
         return await commit_model_change(ledger, build_next_model)
