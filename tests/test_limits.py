@@ -8,6 +8,7 @@ import pytest
 from guildhall.cli.main import main
 from guildhall.data.arrow import read_rows
 from guildhall.errors import UnavailableError
+from guildhall.formats.indexes import READER_VERSION
 from guildhall.ledger.etcd.supervisor.promise import read_promise
 from guildhall.ledger.etcd.supervisor.runner import EtcdSupervisor
 from guildhall.ledger.etcd.supervisor.storage import MemberStorage
@@ -80,7 +81,7 @@ def test_lack_of_descriptors_is_not_treated_as_lost_data(tmp_path, read_path):
 def test_lack_of_memory_is_not_reported_as_an_invalid_parquet_file(monkeypatch):
     monkeypatch.setattr("pyarrow.parquet.ParquetFile", Mock(side_effect=pyarrow.ArrowMemoryError()))
     with pytest.raises(MemoryError):
-        list(read_rows(Mock(), Mock(format="parquet"), 0, 1))
+        list(read_rows(Mock(), Mock(format="parquet"), 0, 1, READER_VERSION))
 
 
 def test_replica_refuses_an_address_space_that_etcd_does_not_fit(monkeypatch):

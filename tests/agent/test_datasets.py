@@ -1,13 +1,22 @@
+import asyncio
+import contextlib
 import os
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
-from guildhall.agent import indexing
+from guildhall.agent import datasets, indexing
 from guildhall.agent.datasets import is_report_due
 from guildhall.agent.indexing import GrowthSchedule
+from guildhall.config import FileSource
+from guildhall.data.index import file_scan
+from guildhall.data.index.changes import ChangeDetector
+from guildhall.data.index.indexer import Indexer
 from guildhall.formats.indexes import Progress
 from tests.data.test_file_dataset import EXAMPLES, open_catalog, write_examples
+from tests.support.coroutines import run_async
+from tests.support.models import TEXT_SPEC
 
 SECONDS_PER_DAY = 86_400
 
@@ -95,3 +104,40 @@ def test_progress_of_indexing_is_reported_sparingly(sample_count, is_complete, e
     )
     dataset = SimpleNamespace(generation=b"", source_digest="", sample_count=100)
     assert is_report_due(catalog, dataset, elapsed_seconds) == expected
+
+
+@run_async
+async def test_node_serves_its_earlier_rows_while_it_compares_the_files_of_a_new_size(tmp_path, monkeypatch):
+    """The comparison lists every file, which takes 17 s or more with 150,000 files."""
+    monkeypatch.setattr(file_scan, "NEW_FILE_IDLE_SECONDS", 0)
+    catalog = open_catalog(path := write_examples(tmp_path / "rows.jsonl", EXAMPLES[:100]))
+    Indexer(catalog).update_index()
+    served_counts, counts_during_comparisons = [], []
+    has_new_size = asyncio.Event()
+
+    async def serve_dataset(dataset):
+        if dataset.sample_count == len(EXAMPLES):
+            has_new_size.set()
+        else:
+            write_examples(path, EXAMPLES)
+            Indexer(open_catalog(path)).update_index()
+        served_counts.append(dataset.sample_count)
+        try:
+            await asyncio.Future()
+        finally:
+            served_counts.pop()
+
+    def record_comparison(*_):
+        counts_during_comparisons.append(len(served_counts))
+
+    monkeypatch.setattr(ChangeDetector, "require_current_files", record_comparison)
+    monkeypatch.setattr(datasets, "claim_index", lambda *_: catalog)
+    monkeypatch.setattr(datasets, "supervise_indexer", AsyncMock())
+    config = SimpleNamespace(data=FileSource(paths=(path,)), model=TEXT_SPEC, data_directory=None, name="")
+    task = asyncio.create_task(datasets.serve_datasets(config, serve_dataset))
+    await asyncio.wait_for(has_new_size.wait(), 60)
+    task.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+
+    assert set(counts_during_comparisons[1:]) == {1}

@@ -71,6 +71,14 @@ async def _serve_current_state(
     )
     # The index may predate the configuration or an edit, and the indexer may be busy or unable to write.
     await _require_current_files(catalog, detector)
+    while await _serve_until_report(catalog, detector, serve_dataset):
+        pass
+
+
+async def _serve_until_report(
+    catalog: Catalog, detector: ChangeDetector, serve_dataset: DatasetServer
+) -> bool:
+    """Return whether the index has only grown. The files of its new state have then been compared."""
     dataset = FileDataset(catalog, catalog.sample_count)
     start_time = time.monotonic()
     async with asyncio.TaskGroup() as tasks:
@@ -79,8 +87,13 @@ async def _serve_current_state(
         await _wait_for_catalog(
             catalog, lambda: is_report_due(catalog, dataset, time.monotonic() - start_time)
         )
-        service.cancel()
         monitor.cancel()
+        has_grown = catalog.generation == dataset.generation and catalog.sample_count > dataset.sample_count
+        if has_grown:
+            # This lists every file, so the earlier rows keep training meanwhile.
+            await _require_current_files(catalog, detector)
+        service.cancel()
+    return has_grown and not catalog.is_outdated
 
 
 async def _monitor_files(catalog: Catalog, detector: ChangeDetector) -> None:

@@ -16,6 +16,8 @@ from guildhall.formats.indexes import READER_VERSION, FileLayout
 
 # Small, because the metadata does not tell how long dictionary-encoded texts are.
 BATCH_ROW_COUNT = 256
+# A Parquet batch has fewer rows if the metadata shows that it would exceed this many chunks.
+MAX_CHUNKS_PER_BATCH = 16
 
 # Each message of an Arrow stream begins with these bytes, and so does its end marker.
 _CONTINUATION = b"\xff" * 4
@@ -76,20 +78,32 @@ def read_rows(
     with _convert_errors(layout):
         is_parquet = layout.format == "parquet"
         for batch, is_damaged in (
-            _read_parquet_batches(stream, layout)
+            _read_parquet_batches(stream, layout, chunk_bytes)
             if is_parquet
             else _read_ipc_batches(stream, layout, reader_version)
         ):
             remainder = batch.slice(min(start_row, len(batch)))
             start_row = max(0, start_row - len(batch))
-            rows += [NUL_RUN_PROBLEM] * len(remainder) if is_damaged else _widen_floats(remainder).to_pylist()
-            byte_count += remainder.nbytes
-            if rows and byte_count >= chunk_bytes:
-                yield rows
-                rows = []
-                byte_count = 0
+            for part in _divide_batch(remainder, chunk_bytes):
+                rows += [NUL_RUN_PROBLEM] * len(part) if is_damaged else _widen_floats(part).to_pylist()
+                byte_count += part.nbytes
+                if rows and byte_count >= chunk_bytes:
+                    yield rows
+                    rows = []
+                    byte_count = 0
     if rows:
         yield rows
+
+
+def _divide_batch(batch: Any, max_bytes: int) -> list[Any]:
+    """Return consecutive slices that each have at most max_bytes, or one row."""
+    if len(batch) < 2 or batch.nbytes <= max_bytes:
+        return [batch]
+    halves = batch.slice(0, len(batch) // 2), batch.slice(len(batch) // 2)
+    # Every slice counts a dictionary in full, so it would be divided into single rows.
+    if sum(half.nbytes for half in halves) > 1.5 * batch.nbytes:
+        return [batch]
+    return [part for half in halves for part in _divide_batch(half, max_bytes)]
 
 
 @contextlib.contextmanager
@@ -116,15 +130,18 @@ def _widen_floats(batch: Any) -> Any:
     return batch
 
 
-def _read_parquet_batches(stream: BinaryIO, layout: FileLayout) -> Iterator[tuple[Any, bool]]:
+def _read_parquet_batches(
+    stream: BinaryIO, layout: FileLayout, chunk_bytes: int
+) -> Iterator[tuple[Any, bool]]:
     file = pyarrow.parquet.ParquetFile(
         stream, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
     )
     names = file.schema_arrow.names
     columns = {name: names[index] for name, index in find_columns(tuple(names), layout.schema)}
-    for batch in file.iter_batches(
-        BATCH_ROW_COUNT, columns=dict.fromkeys(columns.values()), use_threads=False
-    ):
+    groups = map(file.metadata.row_group, range(file.num_row_groups))
+    row_bytes = max((each.total_byte_size // each.num_rows for each in groups if each.num_rows), default=0)
+    batch_size = max(1, min(BATCH_ROW_COUNT, MAX_CHUNKS_PER_BATCH * chunk_bytes // max(1, row_bytes)))
+    for batch in file.iter_batches(batch_size, columns=dict.fromkeys(columns.values()), use_threads=False):
         yield batch.select(list(columns.values())).rename_columns(list(columns)), False
 
 

@@ -1,6 +1,7 @@
-"""A set of 64-bit hashes on disk: sorted files whose sizes decrease geometrically."""
+"""A set of 64-bit hashes on disk: sorted files whose sizes decrease geometrically, if space permits."""
 
 import os
+import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -49,7 +50,12 @@ class HashSet:
         start = _parse_range(self.file_names[-1]).stop if self.file_names else 0
         end = start + len(values)
         arrays = [values]
-        while self.file_names and len(previous := _parse_range(self.file_names[-1])) <= 2 * (end - start):
+        # The merged file exists beside its inputs until the commit. It may take half of the free space.
+        max_merged_count = shutil.disk_usage(self._directory).free // (2 * 8)
+        while self.file_names:
+            previous = _parse_range(self.file_names[-1])
+            if len(previous) > 2 * (end - start) or end - previous.start > max_merged_count:
+                break
             arrays.append(self._map_file(self.file_names.pop()))
             start = previous.start
         self.file_names.append(f"{_PREFIX}{start}-{end}")

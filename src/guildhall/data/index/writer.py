@@ -86,7 +86,8 @@ class IndexWriter:
         catalog = self._catalog
         if not self._files and progress == catalog.progress:
             return
-        segments = self._write_segments() if self._chunks else []
+        with self._free_space_on_failure():
+            segments = self._write_segments() if self._chunks else []
         with (catalog.directory / CATALOG_FILE).open("r+b") as stream:
             stream.truncate(stream.seek(catalog.committed_bytes))
             stream.write(encode_commit(Commit(self._files, segments, self._hash_set.file_names, progress)))
@@ -96,6 +97,20 @@ class IndexWriter:
         self._files = {}
         self._chunks = []
         catalog.read_commits()
+
+    @contextlib.contextmanager
+    def _free_space_on_failure(self) -> Iterator[None]:
+        """No commit refers to what the block writes. On a full disk, it would also stop the visit log."""
+        directory = self._catalog.directory
+        blocks_path = directory / BLOCKS_FILE
+        blocks_size = blocks_path.stat().st_size if blocks_path.exists() else 0
+        try:
+            yield
+        except OSError:
+            with contextlib.suppress(OSError):
+                HashSet(directory, self._catalog.hash_files).remove_unused_files()
+                os.truncate(blocks_path, blocks_size)
+            raise
 
     def _write_segments(self) -> list[Segment]:
         hash_arrays = [chunk.hashes for _, chunk in self._chunks]
