@@ -1,10 +1,12 @@
 import asyncio
 import contextlib
+import threading
 import time
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
 
 from guildhall.accounting.control.enforced_profiles import ClaimedProfile
@@ -79,6 +81,28 @@ async def serve_request(
         return reply.result()
     with unwrap_errors():
         return task.result()
+
+
+@run_async
+async def test_request_after_one_that_blocked_the_event_loop_runs_on_the_thread(monkeypatch):
+    """The estimate of a request does not cover a slow disk, and a blocked agent answers no ping."""
+    thread_names, send_reply = [], service.AgentService._send_reply
+    monkeypatch.setattr(service, "MAX_BLOCKING_SECONDS", COMPUTATION_SECONDS / 2)
+
+    def record_thread(request):
+        thread_names.append(threading.current_thread().name)
+        return compute_reply(request)
+
+    def repeat_request(agent, connection, *arguments):
+        if len(thread_names) > 1:
+            return send_reply(agent, connection, *arguments)
+        body = memoryview(msgspec.msgpack.encode(REQUEST))
+        return asyncio.get_running_loop().call_soon(connection._enqueue_message, body)
+
+    monkeypatch.setattr(service.AgentService, "_send_reply", repeat_request)
+    await serve_request(monkeypatch, 0.0, record_thread, Mock(), None)
+
+    assert [name.startswith("computation") for name in thread_names] == [False, True]
 
 
 @inline_and_threaded

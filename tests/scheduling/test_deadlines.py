@@ -308,7 +308,7 @@ def list_visit_times(durations, has_transfer):
     return visit_times
 
 
-@pytest.mark.parametrize("durations", [[3], [7], [28], [7, 0.01], [28] + [0.01] * 5, [3, 9, 0.01]])
+@pytest.mark.parametrize("durations", [[2.4], [7], [28], [7, 0.01], [28] + [0.01] * 5, [3, 9, 0.01]])
 def test_long_transfers_take_a_bounded_share_of_the_time_in_any_pattern(durations):
     long_seconds = sum(
         seconds for _, seconds in list_visit_times(durations, has_transfer=True) if seconds > 2

@@ -274,21 +274,22 @@ class DurationEstimate:
             _record_excess(self._overrun_history, indexes, overruns, MIN_VISIT_COUNT),
             _record_excess(self._spike_history, indexes, spikes, MIN_SPIKE_COUNT),
         )
-        waits = self._record_long_transfers(visits)
+        waits = self._record_long_transfers(visits, allowances)
         if step_seconds is not None:
             longest_seconds = float(np.maximum(round_trips + self.overrun_seconds[indexes], waits).max())
             own_seconds = min(step_seconds, (step_seconds - longest_seconds) / (1 - HIDDEN_SHARE))
             self._step_durations.append(max(own_seconds, self.typical_visit_seconds))
 
-    def _record_long_transfers(self, visits: Visits) -> Floats:
+    def _record_long_transfers(self, visits: Visits, allowances: Floats) -> Floats:
         """Return the wait for each visit whose transfers take longer than any distance, or else 0.
 
         The first such visit costs its member nothing. It may have fetched the whole model, which the next one
         then does not need, unless it is postponed.
         """
         indexes, typical_seconds = visits.member_indexes, self.typical_visit_seconds
-        max_seconds = MAX_ROUND_TRIP_SECONDS + ALLOWANCE_FACTOR * typical_seconds + ALLOWANCE_MARGIN_SECONDS
-        is_long = (visits.round_trip_seconds > max_seconds) & visits.has_transfer
+        # The whole visit counts, because the wait for a first node precedes a hedge's round trip.
+        max_seconds = max(MAX_ROUND_TRIP_SECONDS, (1 + ALLOWANCE_FACTOR) * typical_seconds) + allowances
+        is_long = (visits.visit_seconds > max_seconds) & visits.has_transfer
         waits = (visits.visit_seconds - typical_seconds).clip(0) * is_long
         previous_debts = self._transfer_debts[indexes]
         self._transfer_debts[indexes] += (1 - MAX_OVERRUN_SHARE) * waits
