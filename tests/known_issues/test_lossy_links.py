@@ -1,4 +1,4 @@
-"""No period is long enough for a link that carries less than one delta per step. See journal/slow-links.md."""
+"""No period is long enough for a link that carries less than a delta per step. See journal/slow-links.md."""
 
 import pytest
 
