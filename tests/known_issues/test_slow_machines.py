@@ -1,10 +1,15 @@
 """Slow processes and disks that are avoided late or never. Times are virtual."""
 
+from dataclasses import replace
+
 import pytest
 
 from guildhall.ledger.etcd.supervisor.slow_disks import WINDOW_SECONDS
+from guildhall.testing.simulator.cluster import simulate_cluster
+from guildhall.testing.simulator.loop import Scheduler
 from guildhall.transport.slow_peers import SlowPeerDetector
 from tests.ledger.etcd.test_slow_disks import FAST, list_successors
+from tests.orchestrator.test_slow_processes import SHAPE, count_steps
 from tests.support.coroutines import run_async
 from tests.transport.test_slow_peers import run_probes
 
@@ -38,3 +43,24 @@ def test_process_that_halves_the_step_rate_is_avoided(get_delay, get_rate, idle_
         SlowPeerDetector(0), lambda now: {"a": get_delay(now), "b": 0}, 60, 0.3, idle_name, get_rate
     )
     assert {"a"} in [names for _, names in changes]
+
+
+@pytest.mark.parametrize(
+    "slow_member_seconds",
+    [
+        0,
+        pytest.param(
+            30, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="its nodes count as ready")
+        ),
+    ],
+)
+def test_known_straggler_delays_no_step_after_a_worker_is_lost(slow_member_seconds):
+    """With thousands of members, the rerouted stragglers arrive one by one, and each delays another step."""
+    shape = replace(
+        SHAPE, member_count=4, slow_member_seconds=slow_member_seconds, min_step_interval_seconds=0.2
+    )
+    with simulate_cluster(Scheduler(seed=0), shape) as cluster:
+        cluster.has_random_failures = False
+        cluster.scheduler.advance_time(15)
+        cluster.processes["worker-0"].kill_process()
+        assert all(count_steps(cluster, 0.6) for _ in range(6))
