@@ -47,7 +47,7 @@ A score cannot tell an honest task from a useless one. We ran nine cooperatives 
 A visit's size and its samples' length may explain a rate up to their ratio to the typical ones. That also ends the bonus for a small quota, and the cost of a long period in a step that clips every update.
 A length therefore no longer needs the support of the scores: twelve times the tokens had scored 1.2 times as much, so that check had only underpaid honest members.
 
-**Suspicion** has three sources. A mean discount shows that the member's earlier samples were probably as wrong as the later ones. A task that is supplied but stays unlearned has wrong labels, which the label test cannot see.
+**Suspicion** has three sources. A discount that starts late shows that the member's earlier samples were probably as wrong as the later ones. A constant one shows nothing. A task that is supplied but stays unlearned has wrong labels, which the label test cannot see.
 In a classification model's first 200 steps, that test has hardly started. A suspected member is paid by its score, relative to the band from 60 to 80% of all members.
 Clearly helpful updates clear it, unless its own recorded task is the unlearned one.
 
@@ -104,7 +104,8 @@ Three months of 4,000 members take 0.25 s of arithmetic, against 0.19 s under ve
 | --- | --- | --- |
 | `samples`, `net`, `gross` | `paid`, `score`, and its absolute value | applied entries |
 | `undiscounted` | `w * 1000 * n` | applied entries |
-| `steps` | 1 | entries |
+| `twice` | `w * paid^2 // (1000 * n)` | applied entries |
+| `steps`, `data_steps` | 1 | entries, and those whose reason is not `no_data` |
 | `due` | `4 * period` | entries whose reason is not `not_due`, `profile_cost` or `no_data` |
 | `visits` | `4 * period`, or `5 * period` if the entry has a backlog | those of them that have a path |
 
@@ -118,7 +119,7 @@ attendance = min(P, P * visits // due), for each member
 retained   = max(0, floor(P * min(3 - sum of the later months' size, 1 - sum of their size * band(attendance, 40) / P)))
 ```
 
-In that band, a member has `due` votes. `paid_W` is that of version 3.
+In that band, a member has `data_steps` votes. `paid_W` is that of version 3.
 
 ### Quality
 
@@ -126,7 +127,7 @@ Here each sum is pooled over the counted months, each multiplied by `multiplier`
 
 ```text
 noise      = 4000 * (P * (absolute_excess - |net_excess|) // divisor) // isqrt(1000 * max(1000, applied_W // 1000))
-discount   = 1000 - 1000 * applied // undiscounted
+discount   = 1000 - 1000 * applied^2 // (undiscounted * max(1, twice))
 share      = 1000 * net // max(1, gross)
 visit_size = undiscounted // applied_W
 ```
@@ -176,8 +177,8 @@ Sums run over the counted months, and `quota_0` is the latest one's.
 recent   = paid_part * quota_0 // quota
 earlier  = retained * quota_0 * sum(paid_part * steps) // sum(retained * quota * the most steps of any member)
 own      = the larger attendance, with the sums weighted by paid_part, or by retained
-others   = band(own, 60) of the other members, with sum(paid_part * due) as votes
-floor    = (sum(retained * applied) / sum(1000 * retained * samples))^2
+others   = band(own, 60) of the other members, with sum(paid_part * data_steps) as votes
+floor    = (sum(retained * W) / sum(1000 * retained * the most steps of any member))^2
 limit    = min(1, max(floor, 1.15 * others / own)), or 1 if a divisor is 0 or the others have no votes
 adjusted = min(1, (100 - the month's discount_percent) / (100 - that of the settled month))
 v        = adjusted * floor(samples * length * novelty * quality)
@@ -188,5 +189,5 @@ A settlement records the earlier months' adjustments that it used, because a mon
 
 ## Costs
 
-The three new sums are missing from the snapshots of release 0.5.0, so the first settlement or breakdown that counts its steps [scans them](continuous-settlement.md#earlier-releases) once. Each preview also reads 80 records.
+The five new sums are missing from the snapshots of release 0.5.0, so the first settlement or breakdown that counts its steps [scans them](continuous-settlement.md#earlier-releases) once. Each preview also reads 80 records.
 A veto or an absence now lowers the pay of its own month in full, and no later month's. Version 3 spread it over three months.

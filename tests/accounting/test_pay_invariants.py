@@ -68,6 +68,15 @@ def test_distant_member_loses_nothing_by_what_other_distant_members_do(field):
     assert settle_steps(steps)[:6] == pytest.approx([100 / 6] * 6)
 
 
+@pytest.mark.parametrize("absent_count", [1, 2, 4])
+@pytest.mark.parametrize("behavior", [Behavior(interval=2), Behavior(interval=4), Behavior(is_distant=True)])
+def test_outage_changes_no_ratio_between_the_members_that_stay_online(behavior, absent_count):
+    absent = Behavior(absent_steps=range(STEP_COUNT // 2, STEP_COUNT))
+    steps = schedule_steps([Behavior(), behavior, *[absent] * absent_count], STEP_COUNT)
+    first, second = settle_steps(steps)[:2] / count_applied_samples(steps)[:2]
+    assert first == pytest.approx(second, rel=0.001)
+
+
 @pytest.mark.parametrize("outage_step_count", [20, 55, 64])
 def test_member_that_stays_online_in_the_others_outage_earns_like_them(outage_step_count):
     absent = Behavior(absent_steps=range(10, 10 + outage_step_count))

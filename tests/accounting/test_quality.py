@@ -16,7 +16,7 @@ from guildhall.accounting.pay.model_tasks import (
 from guildhall.accounting.pay.month_values import SINGLE_TASK, ModelTasks
 from tests.accounting.test_smoothed_rule import THREE_TASKS, compute_relative_pay
 from tests.support.memory_ledger import MemoryLedger
-from tests.support.random_steps import MEMBER_IDS, create_step
+from tests.support.random_steps import MEMBER_IDS, create_step, get_percentages, settle_months
 from tests.support.task_kinds import MIXED_SPEC
 
 SHARED_HEAD = replace(THREE_TASKS, has_heads=False)
@@ -93,6 +93,14 @@ def test_joiner_with_random_labels_earns_little_in_a_converged_month():
     )
     earlier = create_noisy_steps([1000] * 6, 1000, departed=[5])
     assert compute_relative_pay(earlier, month, model_tasks=THREE_TASKS)[5] <= 5
+
+
+@pytest.mark.parametrize("discount", [487, 658, 990])
+def test_constant_discount_of_a_small_dataset_is_no_evidence_against_its_labels(discount):
+    columns = {"quotas": [32] * 3 + [2], "discount": [0] * 3 + [discount]}
+    month = create_noisy_steps([1000] * 4, [500] * 3 + [20_000], **columns)
+    percentages = get_percentages(settle_months(month, model_tasks=SHARED_HEAD), 4)
+    assert percentages[3] / percentages[0] == pytest.approx(2 / 32 * (1 - discount / 1000), rel=0.001)
 
 
 def test_discounted_member_with_helpful_updates_loses_only_its_discount():

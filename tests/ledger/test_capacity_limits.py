@@ -26,6 +26,7 @@ from guildhall.ledger.control.control_log import MAX_APPEND_SIZE
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES
 from guildhall.ledger.months.adjustment_log import MAX_LOG_BYTES
+from guildhall.ledger.months.earlier_totals import StoredEarlierTotals
 from guildhall.ledger.months.payout_table import MAX_PAYMENTS_PER_WRITE
 from guildhall.ledger.signed_checkpoints import encode_tree
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT
@@ -92,7 +93,7 @@ def test_signed_checkpoint_of_all_members_fits_one_transaction():
 def test_weighted_totals_of_all_members_fit_one_transaction():
     totals = WeightedTotals.create_empty(MAX_MEMBER_COUNT)
     totals.members[:] = np.iinfo(np.int64).min
-    assert_fits_transaction(msgspec.json.encode([SHA256, totals.list_rows()]))
+    assert_fits_transaction(keys.encode_value(StoredEarlierTotals.from_totals(SHA256, totals)))
 
 
 def test_adjustments_fit_one_transaction():

@@ -29,7 +29,7 @@ NOISE_ERROR_COUNT = 4
 PEER_TOLERANCE_DIVISOR = 2
 # A suspected member's rate may be this much below the reference, which is the band from 60 to 80% of all.
 SUSPECT_TOLERANCE_DIVISOR = 3
-# The following are in thousandths. The suspicion rises between these mean discounts.
+# The following are in thousandths. The suspicion rises between these varying discounts.
 DISCOUNT_RANGE = (100, 250)
 # Between these, the member's undiscounted samples lose their value too, whatever their scores.
 HEAVY_DISCOUNT_RANGE = (250, 600)
@@ -91,7 +91,7 @@ def measure_qualities(
         compares_norms = is_one_task or not model_tasks.has_heads
         novelty_factors = _compute_novelty_factors(months if compares_norms else (), ratios)
         for member_id, member in group.items():
-            discount = SCALE - SCALE * member.applied // member.undiscounted
+            discount = _measure_varying_discount(member)
             net_share = SCALE * net_scores[member_id] // max(1, absolute_scores[member_id])
             suspicion = _measure_suspicion(discount, net_share, task, model_tasks)
             value = peer_values.get(member_id, 1)
@@ -183,6 +183,15 @@ def _compare_with_peers(
         # The rate of a member with few applied steps is noisier than the others'.
         values[key] = value_rate(nearest_rate, median_rate, max(deviation, noises[key]), min_tolerance)
     return values
+
+
+def _measure_varying_discount(member: MemberTotals) -> int:
+    """Return the mean discount in thousandths, relative to the level of the samples that earn most.
+
+    A discount that starts late says that the earlier samples were as bad. A constant one, such as that of a
+    small dataset, has already priced every sample, and gives 0.
+    """
+    return SCALE - SCALE * member.applied**2 // (member.undiscounted * max(1, member.twice_discounted))
 
 
 def _measure_suspicion(discount: int, net_share: int, task: str, model_tasks: ModelTasks) -> Rational:

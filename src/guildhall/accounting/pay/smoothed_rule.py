@@ -98,22 +98,25 @@ def _compute_coefficients(months: Sequence[MonthTotals]) -> tuple[list[int], Coe
         retained.append(max(0, math.floor(PRECISION * min(multiplier, missing_size))))
         multiplier, missing_weight = multiplier - size, missing_weight - paid_weight
         # A month displaces earlier ones only as far as the median member attended.
-        attendances, due_counts = _measure_attendances([totals], [1])
-        missing_size -= size * compute_band_mean(attendances, due_counts) / PRECISION
+        missing_size -= size * compute_band_mean(*_measure_attendances([totals], [1])) / PRECISION
     return multipliers, paid, retained
 
 
 def _measure_attendances(
     months: Sequence[MonthTotals], coefficients: Sequence[int]
 ) -> tuple[dict[str, int], dict[str, int]]:
-    """Return each member's completed fraction of its due visits, times PRECISION, and its due visits."""
-    due_counts, visit_counts = dict.fromkeys(months[0].members, 0), dict.fromkeys(months[0].members, 0)
+    """Return each member's completed fraction of its due visits, times PRECISION, and its votes.
+
+    The votes are its steps with data, so they do not depend on how often it is due.
+    """
+    due_counts, visit_counts, votes = (dict.fromkeys(months[0].members, 0) for _ in range(3))
     for coefficient, totals in zip(coefficients, months, strict=True):
         for key, member in totals.members.items() if coefficient else ():
             due_counts[key] += coefficient * member.due_count
             visit_counts[key] += coefficient * member.visit_count
+            votes[key] += coefficient * member.data_step_count
     fractions = {key: PRECISION * visit_counts[key] // max(1, due) for key, due in due_counts.items()}
-    return {key: min(PRECISION, fraction) for key, fraction in fractions.items()}, due_counts
+    return {key: min(PRECISION, fraction) for key, fraction in fractions.items()}, votes
 
 
 def _compute_attendance_factors(
@@ -123,18 +126,15 @@ def _compute_attendance_factors(
     paid_attendances, votes = _measure_attendances(months, paid)
     retained_attendances, _ = _measure_attendances(months, retained)
     attendances = {key: max(each, retained_attendances[key]) for key, each in paid_attendances.items()}
-    factors: dict[str, Rational] = {}
-    for key, reference in compute_band_means_of_others(attendances, votes, first_tenth=6).items():
-        if (limit := MAX_ATTENDANCE_RATIO * reference) >= attendances[key]:
-            continue
-        own_months = [each for each in months if key in each.members]
-        coefficients = retained[: len(own_months)]
-        if count := _sum_products(coefficients, (each.sample_counts[key].applied for each in own_months)):
-            weighted_count = _sum_products(coefficients, (each.members[key].applied for each in own_months))
-            # A member that supplies most of its steps by itself, or shares them with many, is not alone.
-            mean_step_weight = Fraction(weighted_count, FULL_STEP_WEIGHT * count)
-            factors[key] = min(Fraction(1), max(limit / attendances[key], mean_step_weight**2))
-    return factors
+    # Absences of a small part of the batch leave nobody alone. The bound is the same for all members.
+    total_weight = _sum_products(retained, (each.cooperative.weight for each in months))
+    step_count = _sum_products(retained, (each.step_count for each in months))
+    min_factor = Fraction(total_weight, FULL_STEP_WEIGHT * step_count) ** 2
+    return {
+        key: min(Fraction(1), max(min_factor, limit / attendances[key]))
+        for key, reference in compute_band_means_of_others(attendances, votes, first_tenth=6).items()
+        if (limit := MAX_ATTENDANCE_RATIO * reference) < attendances[key]
+    }
 
 
 def _value_month(

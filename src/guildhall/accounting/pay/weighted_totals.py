@@ -34,7 +34,7 @@ class StepScale(NamedTuple):
 
 
 class MemberTotals(NamedTuple):
-    """Every term but those of the three counts is multiplied by its step's weight."""
+    """Every term but those of the four counts is multiplied by its step's weight."""
 
     # The steps with a positive weight in which the member was enrolled.
     step_count: int = 0
@@ -53,6 +53,10 @@ class MemberTotals(NamedTuple):
     magnitude: int = 0
     # applied without the discounts.
     undiscounted: int = 0
+    # applied with each discount applied twice.
+    twice_discounted: int = 0
+    # The steps of step_count in which the member had data.
+    data_step_count: int = 0
     # In quarters of a step of its period: the visits that were due, and those that completed. A visit
     # that leaves a backlog is a quarter larger, and counts for that much more.
     due_count: int = 0
@@ -115,6 +119,8 @@ class WeightedTotals:
             np.abs(scores - expected_scores),
             _divide_by_samples(int(np.abs(scores).sum()), applied),
             weight * DISCOUNT_SCALE * is_applied * count_used_samples(entries),
+            weight * applied * (DISCOUNT_SCALE - compute_sample_discounts(entries)) // DISCOUNT_SCALE,
+            entries["reason"] != Reason.NO_DATA,
             4 * due_periods,
             (4 + (entries["backlog"] > 0)) * due_periods * (entries["sample_count"] > 0),
             weight * applied * _compute_norm_ratios(entries, is_applied) // MEDIAN_NORM_RATIO,

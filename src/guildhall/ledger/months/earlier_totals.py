@@ -5,6 +5,7 @@ import functools
 from dataclasses import dataclass, field
 
 import msgspec
+import numpy as np
 
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.pay.weighted_totals import WeightedTotals
@@ -17,9 +18,17 @@ from guildhall.ledger.replication.replica_client import ReplicaClient
 MIN_STORED_STEP_COUNT = 2000
 
 
-class _StoredTotals(msgspec.Struct, frozen=True):
+class StoredEarlierTotals(msgspec.Struct, frozen=True):
     last_hash: str
-    rows: list[list[int]]
+    # Little-endian int64. As decimal numbers, those of all members might not fit one transaction.
+    rows: list[bytes]
+
+    @classmethod
+    def from_totals(cls, last_hash: str, totals: WeightedTotals) -> "StoredEarlierTotals":
+        return cls(last_hash, [np.array(row, "<i8").tobytes() for row in totals.list_rows()])
+
+    def to_totals(self) -> WeightedTotals:
+        return WeightedTotals.create_from_rows([np.frombuffer(row, "<i8").tolist() for row in self.rows])
 
 
 @dataclass
@@ -45,9 +54,9 @@ async def load_earlier_totals(
     # Release 0.5.0 stored fewer rows, under the key without the suffix.
     key, last_hash = f"{keys.EARLIER_TOTALS}{steps.start}-v6", compute_sha256(last_record)
     if value := (await store.run_transaction([], [Get(key)])).values.get(key):
-        stored = msgspec.json.decode(value.value, type=_StoredTotals)
+        stored = msgspec.json.decode(value.value, type=StoredEarlierTotals)
         if stored.last_hash == last_hash:
-            return WeightedTotals.create_from_rows(stored.rows)
+            return stored.to_totals()
     scan = _get_scan(steps.start, last_hash)
     while (step := scan.next_step) < steps.stop:
         records = await replicas.get_records(head, step, steps.stop)
@@ -56,7 +65,7 @@ async def load_earlier_totals(
         if scan.next_step == step:
             scan.next_step, scan.totals = step + len(records), totals
     if stores_result and len(steps) >= MIN_STORED_STEP_COUNT:
-        write = Put(key, keys.encode_value(_StoredTotals(last_hash, scan.totals.list_rows())))
+        write = Put(key, keys.encode_value(StoredEarlierTotals.from_totals(last_hash, scan.totals)))
         await store.run_transaction([], [write])
     return scan.totals
 

@@ -25,7 +25,9 @@ class MonthSums(NamedTuple):
     spread: Counter[str]
     magnitude: Counter[str]
     norm: Counter[str]
+    twice_discounted: Counter[str]
     undiscounted: Counter[str]
+    data_steps: Counter[str]
     samples: Counter[str]
     net_score: Counter[str]
     absolute_score: Counter[str]
@@ -59,17 +61,20 @@ def weigh_samples(
     scores = _Scores(settlement, pooled, lengths, tasks)
     attendances = _measure_attendances(months, lambda each: each.paid)
     attendances |= _measure_attendances(months, lambda each: each.retained)
-    paid_steps, votes = (_sum_months(months, name, lambda each: each.paid) for name in ("steps", "due"))
-    applied, samples = (
-        _sum_months(months, name, lambda each: each.retained) for name in ("applied", "samples")
+    paid_steps, votes = (
+        _sum_months(months, name, lambda each: each.paid) for name in ("steps", "data_steps")
+    )
+    mean_weight = Fraction(
+        sum(month.retained * month.sums.total["weight"] for month in months),
+        sum(month.retained * max(month.sums.steps.values()) for month in months),
     )
     capacity = sum(month.retained * month.quota * max(month.sums.steps.values()) for month in months)
     weights = {}
     for key in pooled.applied:
         factor, others = Fraction(1), {other: attendances[other] for other in votes if other != key}
-        if any(votes[other] for other in others) and attendances[key] and samples[key]:
+        if any(votes[other] for other in others) and attendances[key]:
             reference = average_band(others, {other: votes[other] for other in others}, 60)
-            floor = Fraction(applied[key], 1000 * samples[key]) ** 2
+            floor = (mean_weight / 1000) ** 2
             factor = min(factor, max(floor, Fraction(115 * reference, 100 * attendances[key])))
         value = scores.value_samples(key)
         if max_rate_percent:
@@ -141,7 +146,8 @@ class _Scores:
         sums, task, value = self._sums, self._tasks[key], Fraction(1)
         if task or self._has_one_task:
             value += self._compare_with_peers(key)
-        discount = 1000 - 1000 * sums.applied[key] // sums.undiscounted[key]
+        product = sums.undiscounted[key] * (sums.twice_discounted[key] or 1)
+        discount = 1000 - 1000 * sums.applied[key] ** 2 // product
         net_share = 1000 * sums.net_score[key] // (sums.absolute_score[key] or 1)
         if task:
             task_suspicion = Fraction(self._suspicions[task], 1000)
@@ -231,7 +237,8 @@ def _list_counted_months(last_name: str, all_sums: Sequence[MonthSums]) -> list[
         months.append(month)
         count_so_far = sum(each.total["unweighted"] for each in all_sums[: len(all_sums) - offset])
         size = min(Fraction(1), Fraction(weight, 100_000), Fraction(sums.applied.total(), 100 * count_so_far))
-        attendance = average_band(_measure_attendances([month], lambda _: 1), sums.due, 40)
+        attendances = _measure_attendances([month], lambda _: 1)
+        attendance = average_band({key: attendances[key] for key in sums.data_steps}, sums.data_steps, 40)
         age, displaced, later_weight = age + size, displaced + size * attendance / _P, later_weight + weight
     return months
 

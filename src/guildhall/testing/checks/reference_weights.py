@@ -103,6 +103,7 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> Mon
         schedule = entries[["reason", "period_exponent", "sample_count", "backlog"]].tolist()
         for (key, *_), (reason, exponent, sample_count, backlog) in zip(rows, schedule, strict=True):
             sums.steps[key] += 1
+            sums.data_steps[key] += reason != Reason.NO_DATA
             if reason not in (Reason.NOT_DUE, Reason.PROFILE_COST, Reason.NO_DATA):
                 sums.due[key] += 4 * 2**exponent
                 sums.visits[key] += (5 if backlog else 4) * 2**exponent if sample_count else 0
@@ -115,6 +116,7 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> Mon
                 sums.applied_weight[key] += weight
                 sums.applied[key] += weight * paid_count
                 sums.undiscounted[key] += weight * 1000 * count
+                sums.twice_discounted[key] += weight * paid_count**2 // (1000 * count)
                 sums.samples[key] += paid_count
                 sums.net_score[key] += score
                 sums.absolute_score[key] += abs(score)
