@@ -100,6 +100,7 @@ def damage_tail(data, marker):
 
 
 HIGH = create_result("choices", {"choices": ["high"]})
+CHOICE = {"_view_id": "choice", "answer": "accept"}
 SPAN = {"start": 0, "end": 3, "label": "PERSON"}
 REGION = create_result("labels", {"start": 0, "end": 3, "text": "Bob", "labels": ["PERSON"]}, id="a")
 BOB = Example("Bob has cough", "entities", spans=((0, 3, "PERSON"),))
@@ -474,5 +475,72 @@ CASES = {
             "b.parquet": encode_parquet([{"text": "secret 2"}], {"hoodie_min_record_key": "1"}),
         },
         ["may hold deleted files", "Apache Iceberg", "Apache Hudi"],
+    ),
+}
+
+# The fixture of release 0.5.0 has no index of these.
+LATER_CASES = {
+    "label within another text": Case(
+        (RISK,),
+        {"a.csv": "text,label,note\nfirst class,high,\nemail,class,text\nsecret,high,b\n"},
+        [create_risk("first class"), "has a line that may be another header"],
+    ),
+    "overruled labels": Case(
+        (RISK, CODES),
+        {
+            "a.jsonl": encode_lines(
+                {"text": "first", "label": "high", "accept": ["High"], **CHOICE},
+                {"text": "second", "labels": ["R50", "R05"], "accept": ["R05", "R50"], **CHOICE},
+                {"text": "third", "label": "high", "accept": None},
+                {"text": "secret 1", "label": "low", "accept": ["high"], **CHOICE},
+                {"text": "secret 2", "label": "low", "accept": [], **CHOICE},
+                {"text": "secret 3", "labels": [], "accept": ["R05"], **CHOICE},
+            ),
+            "b.csv": "text,label,accept\nfourth,high,yes\nsecret,low,['high']\n",
+            "label=low/c.jsonl": encode_lines({"text": "secret 4", "accept": ["high"], **CHOICE}),
+        },
+        [
+            *(create_risk("first"), Example("second", "codes", labels=("R50", "R05")), create_risk("third")),
+            *["annotator chose"] * 3,
+            *(create_risk("fourth"), "annotator chose", "annotator chose"),
+        ],
+    ),
+    "dataset beside splits": Case(
+        (RISK,),
+        {
+            "data-00000-of-00001.arrow": encode_arrow(SECRET_ROWS[:1], class_names=RISK_NAMES),
+            "dataset_dict.json": '{"splits": ["train"]}',
+            "other.csv": "text,label\nfirst,high\n",
+            "state.json": encode_state("data-00000-of-00001.arrow"),
+            "train/data-00000-of-00001.arrow": encode_arrow(SECRET_ROWS, class_names=RISK_NAMES),
+            "train/state.json": encode_state("data-00000-of-00001.arrow"),
+        },
+        ["has both state.json and dataset_dict.json", create_risk("first")],
+    ),
+    "tokens with digits": Case(
+        (ENTITIES,),
+        {
+            "a.conll": "B12 SECRET B-DRUG\n5mg CD O\n2x RB O\n\n",
+            "b.conll": "SECRET B12 B-DRUG\nCD 5mg O\nRB 2x O\n\n",
+            "c.conll": "token class tag\nB12 SECRET B-DRUG\n5mg CD O\n2x RB O\n\n",
+        },
+        [
+            *["no single column that could hold"] * 2,
+            Example("B12 5mg 2x", "entities", spans=((0, 3, "DRUG"),)),
+        ],
+    ),
+    "nested entities": Case(
+        (ENTITIES,),
+        {
+            "a.tsv": "1\tBob\tB-DRUG\tB-PERSON\n2\tpill\tI-DRUG\tO\n\n",
+            "b.conll": "secret B-DRUG B-DRUG\nBob B-PERSON O\n\n",
+            "c.conll": "secret B-PERSON B-DRUG\npill O I-DRUG\n\n",
+        },
+        [Example("Bob pill", "entities", spans=((0, 8, "DRUG"),)), *["could hold the tags"] * 2],
+    ),
+    "one document per file": Case(
+        (RISK,),
+        {"label=high/a.txt": "first", "label=high/b.txt.gz": gzip.compress(b"second", mtime=0)},
+        [create_risk("first"), create_risk("second")],
     ),
 }

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from guildhall.data.documents import Example
 from tests.data.ambiguous_files import (
     ARCHIVE,
+    CHOICE,
     ENTITIES,
     MEMORY,
     RISK,
@@ -124,9 +125,13 @@ def create_arrow(generator):
     if generator.random() < 0.2:
         data = data[: generator.randrange(len(data) - 8)].ljust(len(data), b"\0")
     files = {name: data, "data-00001-of-00002.arrow": encode_arrow([{"text": MARKER}])}
-    return {
-        directory + name: content for name, content in (files | {"state.json": encode_state(name)}).items()
-    }, examples
+    files["state.json"] = encode_state(name)
+    if generator.random() < 0.1:
+        files |= {
+            "dataset_dict.json": '{"splits": ["train"]}',
+            f"train/{name}": encode_arrow([{"text": MARKER}]),
+        }
+    return {directory + name: content for name, content in files.items()}, examples
 
 
 def create_text_file(generator):
@@ -143,12 +148,19 @@ def create_conll(generator):
     names = generator.sample(["token", "tag", *ignored_names], 2 + len(ignored_names))
     delimiter = "\t" if "flag" in names else generator.choice("\t ")
     lines, examples = [delimiter.join(names)] * (generator.random() < 0.5), []
+    vocabulary = (
+        [f"{word}{number}" for number, word in enumerate(WORDS)] if generator.random() < 0.2 else WORDS
+    )
     for index in range(generator.choice((2, 10))):
-        tokens = generator.sample(WORDS, 4)
+        tokens = generator.sample(vocabulary, 4)
         lines += [f"# {MARKER}"] * (generator.random() < 0.2)
         for number, token in enumerate(tokens):
             cells = {"token": token, "tag": "O" if number else "B-DRUG", "patient": MARKER + "x" * index}
-            cells |= {"number": f"{MARKER}{number}", "class": "NN", "flag": MARKER * (number == 3)}
+            cells |= {
+                "number": f"{MARKER}{number}",
+                "class": MARKER.upper() + "NVJR"[number],
+                "flag": MARKER * (number == 3),
+            }
             lines.append(delimiter.join(map(cells.get, names)))
         lines.append("")
         examples.append(Example(" ".join(tokens), "entities", spans=((0, len(tokens[0]), "DRUG"),)))
@@ -173,6 +185,18 @@ def create_prodigy(generator):
         has_span = MARKER in text or generator.random() < 0.5
         rows.append(row | row_fields | ({"spans": [span | span_fields]} if has_span else {}))
         examples.append(Example(text, "entities", spans=((0, 3, "PERSON"),) * has_span))
+    return {"a.jsonl": encode_lines(*rows)}, examples
+
+
+def create_choices(generator):
+    """Prodigy keeps the label of its input beside the annotator's choice."""
+    rows, examples = [], []
+    for index in range(8):
+        label = generator.choice(URGENCY.labels)
+        options = generator.choice([*[[label]] * 12, [], ["low"], ["high"], ["low", "high"]])
+        text = create_text(generator, index) if options == [label] else MARKER
+        rows.append({"text": text, "label": label, "accept": options, **CHOICE})
+        examples.append(Example(text, URGENCY.name, label))
     return {"a.jsonl": encode_lines(*rows)}, examples
 
 
@@ -207,7 +231,7 @@ def create_tmx(generator):
 
 WRITERS = (
     *(create_table, create_json, create_parquet, create_arrow, create_text_file),
-    *(create_conll, create_prodigy, create_label_studio, create_tmx),
+    *(create_conll, create_prodigy, create_choices, create_label_studio, create_tmx),
 )
 
 

@@ -15,6 +15,7 @@ from guildhall.errors import InvalidInputError
 from tests.data.ambiguous_files import (
     ARCHIVE,
     CASES,
+    LATER_CASES,
     RISK,
     RISK_NAMES,
     RISK_ROWS,
@@ -54,7 +55,7 @@ def encode_samples(spec, examples):
     return list_samples(create_batch(spec, samples))
 
 
-@pytest.mark.parametrize("case", CASES.values(), ids=CASES)
+@pytest.mark.parametrize("case", (CASES | LATER_CASES).values(), ids=CASES | LATER_CASES)
 def test_row_gives_its_example_or_a_message(tmp_path, case):
     directory = case.write_files(tmp_path / "data")
     results = list_results(directory, case.spec)
@@ -143,3 +144,15 @@ def test_visit_notices_a_changed_header(tmp_path, first_table):
     (tmp_path / "data/a.csv").write_text(f"{first_table}name,label,text\n{rows}")
     with pytest.raises(DatasetChangedError):
         dataset.read_batch(np.array([400]))
+
+
+def test_visit_notices_that_splits_were_saved_again_as_one_dataset(tmp_path):
+    name = "data-00000-of-00001.arrow"
+    files = {name: encode_arrow(RISK_ROWS, class_names=RISK_NAMES), "state.json": encode_state(name)}
+    splits = {f"train/{path}": each for path, each in files.items()}
+    case = Case((RISK,), splits | {"dataset_dict.json": '{"splits": ["train"]}'}, [])
+    dataset = index_directory(case.write_files(tmp_path / "data"), case.spec)
+    assert len(dataset.read_batch(np.array([2]))) == 1
+    case._replace(files=files).write_files(tmp_path / "data")
+    with pytest.raises(DatasetChangedError, match="saved again"):
+        dataset.read_batch(np.array([2]))

@@ -8,7 +8,8 @@ from guildhall.data import file_dataset
 from guildhall.data.index import file_scan
 from guildhall.data.paths import list_data_files
 from guildhall.data.sources import DatasetChangedError
-from tests.data.ambiguous_files import encode_parquet
+from tests.data.ambiguous_files import ARCHIVE, Case, create_text, encode_parquet
+from tests.data.test_ambiguous_files import list_results
 from tests.data.test_dialects import read_texts
 from tests.data.test_file_dataset import EXAMPLES, encode_lines, open_files
 
@@ -43,3 +44,15 @@ def test_visit_notices_an_edit_of_a_compressed_file_that_also_grows(tmp_path, mo
 def test_file_that_was_moved_out_of_a_delta_lake_table_is_refused(tmp_path):
     (tmp_path / "part-00000-c000.snappy.parquet").write_bytes(encode_parquet([{"text": "deleted"}], {}))
     assert not list_data_files([tmp_path]).files
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are a whole document")
+def test_text_file_that_is_cut_within_its_first_line_is_left_out(tmp_path):
+    case = Case((ARCHIVE,), {"a.txt": "cut within a wo"}, [])
+    assert create_text("cut within a wo") not in list_results(case.write_files(tmp_path), case.spec)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a column can have that value in two rows")
+def test_two_appended_headers_with_text_in_one_ignored_column_stop_the_file(tmp_path):
+    case = Case((ARCHIVE,), {"a.csv": "text,note\nfirst,\nemail,text\nsecret,a\nphone,text\n"}, [])
+    assert create_text("secret") not in list_results(case.write_files(tmp_path), case.spec)

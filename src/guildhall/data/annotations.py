@@ -4,7 +4,7 @@ import math
 import re
 from collections.abc import Mapping, Sequence
 
-from guildhall.data.cells import convert_to_mapping, has_content
+from guildhall.data.cells import convert_to_mapping, has_content, parse_lists
 from guildhall.data.documents import RejectedRowError, UnlabelledExampleError
 from guildhall.data.rows import OTHER_LABEL_NAMES, SECOND_TEXT_NAMES, TOOL_NAMES, Values
 from guildhall.data.spans import SPAN_COLUMN_NAMES
@@ -37,7 +37,30 @@ def merge_columns(layout: FileLayout, values: Values) -> Values:
             is_index = name in layout.class_names and value.removeprefix("-").isdecimal()
             columns[name] = _get_class_name(name, int(value), layout.class_names[name]) if is_index else value
     require_no_rejection(columns)
+    if "accept" in columns:
+        _require_chosen_labels(columns)
     return columns
+
+
+def _require_chosen_labels(values: Values) -> None:
+    """Prodigy keeps the labels of its input, and lists the options that the annotator chose in "accept"."""
+    # parse_lists decodes the cell of "labels" as a list.
+    lists: dict[str, Values] = {name: {"labels": values.get(name)} for name in ("accept", "label", "labels")}
+    for each in lists.values():
+        parse_lists(each)
+    if not isinstance(options := lists.pop("accept")["labels"], list):
+        return
+    for name, each in lists.items():
+        labels = each["labels"]
+        if (labels == [] or has_content(labels)) and _fold_labels(labels) != _fold_labels(options):
+            raise InvalidInputError(
+                f"{name} differs from the options that its annotator chose in 'accept'; put the correct "
+                f"labels in {name!r}, and remove 'accept'"
+            )
+
+
+def _fold_labels(value: object) -> set[str]:
+    return {str(each).strip().casefold() for each in (value if isinstance(value, list) else [value])}
 
 
 def require_no_rejection(values: Values) -> None:

@@ -20,6 +20,7 @@ OPTIONAL_COLUMN = "optional"
 # A column of word classes has at most one distinct value for this many distinct tokens.
 MIN_TOKENS_PER_CLASS = 3
 
+_NUMBER_PATTERN = re.compile(r"\d+")
 _ADVICE = "begin the file with a header in which only those two columns are named 'token' and 'tag'"
 
 Sentences = Sequence[Sequence[Sequence[str]]]
@@ -60,7 +61,7 @@ def find_conll_layout(data: bytes, layout: FileLayout) -> FileLayout | None:
     token_index = _find_token_column(list(filter(None, sentences)), other_indexes, names)
     if token_index is None:
         return None
-    column_names = {token_index: "tokens", _find_tag_column(tag_types, names): "ner_tags"}
+    column_names = {token_index: "tokens", _find_tag_column(sentences, tag_types, names): "ner_tags"}
     header = [column_names.get(index, "") for index in range(required_count)]
     return replace(
         layout,
@@ -93,15 +94,43 @@ def _find_header(rows: dict[int, list[str]], tag_indexes: list[int]) -> tuple[li
     return [], 0
 
 
-def _find_tag_column(tag_types: dict[int, set[str]], names: list[str]) -> int:
+def _find_tag_column(sentences: Sentences, tag_types: dict[int, set[str]], names: list[str]) -> int:
     """tag_types has the model's entity types in each column of tags."""
     named_indexes = [index for index, name in enumerate(names) if name in TAG_COLUMN_NAMES]
     indexes = [index for index in named_indexes or tag_types if index in tag_types]
     if len(indexes) > 1:
         indexes = [index for index in indexes if tag_types[index]]
+        indexes[1:] = [index for index in indexes[1:] if not _is_nested(sentences, index, indexes[0])]
     if len(indexes) != 1:
         raise InvalidInputError(f"has several columns that could hold the tags of its tokens; {_ADVICE}")
     return indexes[0]
+
+
+def _is_nested(sentences: Sentences, index: int, outer_index: int) -> bool:
+    """Return whether a column has only entities within those of another, and omits some of their tokens.
+
+    A prediction or a second annotation repeats an entity of the other column, or has one outside them.
+    """
+    inner, outer = (_list_entities(sentences, each) for each in (index, outer_index))
+    inner_tokens, outer_tokens = (
+        {token for _, *tokens in each for token in tokens} for each in (inner, outer)
+    )
+    return inner_tokens < outer_tokens and inner.isdisjoint(outer)
+
+
+def _list_entities(sentences: Sentences, index: int) -> set[tuple[object, ...]]:
+    """Return the type of each entity in a column, followed by the indexes of its tokens."""
+    entities: list[list[object]] = []
+    previous_tag = "O"
+    for token_index, tag in enumerate(
+        tag for each in sentences for tag in (*(row[index] for row in each), "O")
+    ):
+        if tag != "O":
+            if tag[:1] in "BSU" or previous_tag[:1] in "OELSU" or tag[2:] != previous_tag[2:]:
+                entities.append([tag[2:].casefold()])
+            entities[-1].append(token_index)
+        previous_tag = tag
+    return set(map(tuple, entities))
 
 
 def _find_token_column(sentences: Sentences, indexes: list[int], names: list[str]) -> int | None:
@@ -113,12 +142,23 @@ def _find_token_column(sentences: Sentences, indexes: list[int], names: list[str
             return None
     elif len(indexes) > 1:
         indexes = [index for index in indexes if not _is_identifier(sentences, index)]
+        # Codes, doses and measurements can be either identifiers or tokens.
+        code_indexes = [
+            index for index in indexes if _is_majority(map(_NUMBER_PATTERN.search, columns[index]))
+        ]
+        indexes = [index for index in indexes if index not in code_indexes]
         if text_indexes & {*(indexes if len(sentences) == 1 else indexes[:1])}:
             return None
         # CoNLL puts the token before its word classes.
         indexes[1:] = [
             index for index in indexes[1:] if not _has_classes(columns[index], columns[indexes[0]])
         ]
+        if indexes:
+            indexes += [
+                index
+                for index in code_indexes
+                if index < indexes[0] or _has_classes(columns[indexes[0]], columns[index])
+            ]
     elif text_indexes or not indexes:
         return None
     if len(indexes) != 1:
@@ -127,10 +167,15 @@ def _find_token_column(sentences: Sentences, indexes: list[int], names: list[str
 
 
 def _is_identifier(sentences: Sentences, index: int) -> bool:
-    """Return whether most cells of a column have a digit, or repeat within their sentence."""
-    cells = [[row[index] for row in sentence] for sentence in sentences]
-    return _is_majority(any(map(str.isdecimal, cell)) for each in cells for cell in each) or _is_majority(
-        first == second for each in cells for first, second in itertools.pairwise(each)
+    """Return whether most cells of a column repeat within their sentence, or all have ascending numbers."""
+    pairs = [
+        (first[index], second[index]) for each in sentences for first, second in itertools.pairwise(each)
+    ]
+    if _is_majority(first == second for first, second in pairs):
+        return True
+    matches = [(_NUMBER_PATTERN.search(first), _NUMBER_PATTERN.search(second)) for first, second in pairs]
+    return bool(pairs) and all(
+        first and second and float(first[0]) <= float(second[0]) for first, second in matches
     )
 
 
@@ -139,6 +184,6 @@ def _has_classes(cells: list[str], tokens: list[str]) -> bool:
     return is_uppercase or MIN_TOKENS_PER_CLASS * len(set(cells)) <= len(set(tokens))
 
 
-def _is_majority(flags: Iterable[bool]) -> bool:
-    counts = collections.Counter(flags)
+def _is_majority(flags: Iterable[object]) -> bool:
+    counts = collections.Counter(map(bool, flags))
     return counts[True] > counts[False]

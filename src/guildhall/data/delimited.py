@@ -22,7 +22,7 @@ from guildhall.data.dialects import (
     match_records,
     skip_regular_records,
 )
-from guildhall.data.headers import INSPECTED_LINE_COUNT, Header, find_later_headers, normalize_names
+from guildhall.data.headers import INSPECTED_LINE_COUNT, Header, HeaderFinder, normalize_names
 from guildhall.data.rows import NUL_RUN, decode_line
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import FileLayout
@@ -63,16 +63,18 @@ def require_no_row_names(data: bytes, header: Header) -> None:
         )
 
 
-def find_chunk_end(data: bytes, layout: FileLayout, setting: str, is_last: bool) -> tuple[int, FileLayout]:
+def find_chunk_end(
+    data: bytes, layout: FileLayout, setting: str, is_last: bool, finder: HeaderFinder
+) -> tuple[int, FileLayout]:
     """Return the end of the first chunk of data and its layout. The end is 0 if that takes more data.
 
     layout is that of the previous chunk. data ends with a line break, unless is_last. A last line without
     one is a chunk by itself. Raises InvalidInputError if the first record of data is in doubt for good.
     """
-    headers = find_later_headers(terminate_last_line(data), layout.delimiter, layout.header, layout.schema)
+    headers = finder.find_headers(terminate_last_line(data), layout.delimiter, layout.header, layout.schema)
     if headers and headers[0].names and not headers[0].start:
         layout = apply_header(replace(layout, languages=()), headers[0], setting)
-        return find_chunk_end(data, layout, setting, is_last)
+        return find_chunk_end(data, layout, setting, is_last, finder)
     limit = len(data) if is_last else max(0, len(data) - LOOKAHEAD_BYTES)
     layout, active_readings = _evaluate_dialects(data, layout, headers, limit)
     header = next((each for each in headers if not _is_in_cell(each, active_readings)), None)

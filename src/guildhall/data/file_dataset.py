@@ -121,7 +121,7 @@ class FileDataset:
             path = Path(os.fsdecode(state.path))
             if has_other_partition(state):
                 raise DatasetChangedError(f"{path}: the file is now in another partition")
-            if manifests.is_replaced(path):
+            if manifests.is_replaced(path) or manifests.find_conflict(path):
                 raise DatasetChangedError(f"{path}: its dataset was saved again without this file")
             if (
                 state.layout

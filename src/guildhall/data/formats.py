@@ -5,13 +5,14 @@ Functions raise InvalidInputError for a problem of the whole file; the caller ad
 
 import codecs
 import contextlib
+import functools
 import gzip
 import itertools
 import os
 import re
 import urllib.parse
 import zlib
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, cast
 
@@ -21,7 +22,7 @@ from guildhall.config import DialectSetting
 from guildhall.data import conll, delimited, tmx, version_5_rows
 from guildhall.data.conll_layouts import find_conll_layout
 from guildhall.data.file_prefix import open_prefix
-from guildhall.data.headers import DELIMITERS, find_header, normalize_names
+from guildhall.data.headers import DELIMITERS, HeaderFinder, find_header, normalize_names
 from guildhall.data.json_rows import ARRAY_START_PATTERN, parse_json_line, read_array
 from guildhall.data.pair_tables import find_pair_layout
 from guildhall.data.rows import (
@@ -130,7 +131,8 @@ class Chunk(NamedTuple):
         if self.is_terminated or self.layout.format == "json" or self.content[-1:] == b"\r":
             return []
         if self.layout.format != "delimited":
-            return ["text"]
+            # A text file without any line break is one document, which the end of the file terminates.
+            return ["text"] if self.start else []
         last_index = len(normalize_names(self.layout.header)) - 1
         return [
             name
@@ -263,7 +265,8 @@ def read_chunks(
             return
         with _open_stream(file, layout) as stream:
             last_byte = _skip_bytes(stream, layout, start)
-            for chunk in _split_stream(stream, layout, start, dialect):
+            read_lines = functools.partial(_read_lines, path, layout, file_size)
+            for chunk in _split_stream(stream, layout, start, dialect, read_lines):
                 is_first = is_resumed and chunk.start == start
                 if is_first and last_byte not in (b"\r", b"\n") and chunk.content[:1] not in (b"\r", b"\n"):
                     raise LineContinuedError(f"{path} has grown within its last indexed line")
@@ -366,7 +369,34 @@ def _skip_bytes(stream: BinaryIO, layout: FileLayout, byte_count: int) -> bytes:
     return last_byte
 
 
-def _split_stream(stream: BinaryIO, layout: FileLayout, start: int, dialect: str) -> Iterator[Chunk]:
+def _read_lines(path: Path, layout: FileLayout, file_size: int | None, start: int) -> Iterator[bytes]:
+    """Yield whole lines from the offset start on, up to any problem, which read_chunks reports."""
+    with (
+        contextlib.suppress(InvalidInputError),
+        _convert_read_errors(layout),
+        open_prefix(path, file_size) as file,
+        _open_stream(file, layout) as stream,
+    ):
+        _skip_bytes(stream, layout, start)
+        data = b""
+        while len(data) <= MAX_ROW_BYTES and (block := stream.read(max(CHUNK_BYTES, len(data)))):
+            end = _find_last_line_end(data := data + block)
+            yield data[:end]
+            data = data[end:]
+        yield delimited.terminate_last_line(data)
+
+
+def _split_stream(
+    stream: BinaryIO,
+    layout: FileLayout,
+    start: int,
+    dialect: str,
+    read_lines: Callable[[int], Iterator[bytes]],
+) -> Iterator[Chunk]:
+    # The callback sees the current layout and start. Another header than that of layout begins at start.
+    finder = HeaderFinder(
+        lambda header: read_lines((layout.header_range or (0,))[0] if header == layout.header else start)
+    )
     data, target_size, is_last = b"", CHUNK_BYTES, False
     max_size = MAX_ROW_BYTES + delimited.LOOKAHEAD_BYTES
     while True:
@@ -378,7 +408,7 @@ def _split_stream(stream: BinaryIO, layout: FileLayout, start: int, dialect: str
         end, chunk_layout = _find_last_line_end(data), layout
         if layout.format == "delimited" and (end or is_last):
             lines = data if is_last else data[:end]
-            end, chunk_layout = delimited.find_chunk_end(lines, layout, dialect, is_last)
+            end, chunk_layout = delimited.find_chunk_end(lines, layout, dialect, is_last, finder)
             if chunk_layout.header != layout.header:
                 chunk_layout = _record_header(chunk_layout, start, data.splitlines()[0])
         elif layout.format == "conll":

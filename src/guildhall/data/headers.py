@@ -1,11 +1,10 @@
 """Finds the header of a CSV or TSV file, and the headers of files that were appended to it."""
 
-import collections
 import contextlib
 import csv
 import re
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from guildhall.data.rows import (
@@ -52,6 +51,18 @@ class _Candidate(NamedTuple):
     names: set[str]
     # Those of names that a reader uses.
     known_names: set[str]
+
+
+class _NamedLine(NamedTuple):
+    """A line after the header that has a column's name as a cell."""
+
+    # None if the line cannot be a header.
+    header: Header | None
+    names: tuple[str, ...]
+    # The name and its index, if that cell is the only sign of a header.
+    sign: tuple[str, int] | None = None
+    # The index of the column "label", if a label that another row has would show that the line is a row.
+    label_index: int | None = None
 
 
 def find_header(data: bytes, delimiters: str, schema: RowSchema) -> Header:
@@ -138,16 +149,59 @@ def _split_lines(lines: list[bytes], delimiter: str, is_padded: bool = False) ->
     return list(filter(any, rows))
 
 
-def find_later_headers(data: bytes, delimiter: str, header: Sequence[str], schema: RowSchema) -> list[Header]:
-    """Return the lines of data that look like a header other than header, even within a quoted cell."""
+class HeaderFinder:
+    """Finds later headers in the chunks of one file. No result depends on where a chunk begins or ends."""
+
+    def __init__(self, read_table: Callable[[Sequence[str]], Iterator[bytes]]) -> None:
+        """read_table yields whole lines, from the current chunk's header to the end of the file."""
+        self._read_table = read_table
+        self._table: tuple[str, tuple[str, ...]] | None = None
+        # By sign, the names of up to two different lines that have it.
+        self._lines_by_sign: dict[tuple[str, int] | None, set[tuple[str, ...]]] = {}
+        # Whether the rest of the table shows that the only known line with a sign is a row.
+        self._search_results: dict[tuple[str, int] | None, bool] = {}
+
+    def find_headers(
+        self, data: bytes, delimiter: str, header: Sequence[str], schema: RowSchema
+    ) -> list[Header]:
+        """Return the lines of data that look like a header other than header, even within a quoted cell."""
+        if self._table != (table := (delimiter, tuple(header))):
+            self._table, self._lines_by_sign, self._search_results = table, {}, {}
+        lines = list(_list_named_lines(data, delimiter, header, schema))
+        for line in lines:
+            if len(known_lines := self._lines_by_sign.setdefault(line.sign, set())) < 2:
+                known_lines.add(line.names)
+        return [
+            line.header
+            for line in lines
+            if line.header and not (line.sign and self._is_row(line, delimiter, header, schema))
+        ]
+
+    def _is_row(self, line: _NamedLine, delimiter: str, header: Sequence[str], schema: RowSchema) -> bool:
+        """One shared name does not prove a header, and a column can have that value in different rows."""
+        if len(self._lines_by_sign[line.sign]) > 1:
+            return True
+        if line.sign not in self._search_results:
+            self._search_results[line.sign] = any(
+                _has_same_label(data, delimiter, line)
+                or any(
+                    other.sign == line.sign and other.names != line.names
+                    for other in _list_named_lines(data, delimiter, header, schema)
+                )
+                for data in self._read_table(header)
+            )
+        return self._search_results[line.sign]
+
+
+def _list_named_lines(
+    data: bytes, delimiter: str, header: Sequence[str], schema: RowSchema
+) -> Iterator[_NamedLine]:
     current_names = normalize_names(header)
     known_names = {*current_names, *COLUMN_NAMES} - {""}
-    columns = find_columns(tuple(header), schema)
-    text_name = header[dict(columns)["text"]]
+    columns = dict(find_columns(tuple(header), schema))
+    text_name = header[columns["text"]]
     text_names = "text", normalize_column_name(text_name)
-    headers: list[Header] = []
-    # By name and index, the lines that have this one sign of a header. None stands for a row.
-    weak_headers: dict[tuple[str, int], dict[bytes, Header | None]] = collections.defaultdict(dict)
+    used_indexes = {columns.get(name) for name in (*COLUMN_NAMES, "text_pair")}
     for start, line in _find_lines_with_names(data, known_names, current_names[0]):
         readings = _list_readings(line, delimiter, len(header))
         separator, cells = max(readings, key=lambda each: len(known_names & {*normalize_names(each[1])}))
@@ -162,7 +216,7 @@ def find_later_headers(data: bytes, delimiter: str, header: Sequence[str], schem
             with contextlib.suppress(InvalidInputError):
                 if _can_replace_header(cells, header, schema):
                     candidate = candidate._replace(names=cells)
-            headers.append(candidate)
+            yield _NamedLine(candidate, tuple(names))
         elif (
             # A header can continue the last line of a file that is truncated or has no final line break.
             2 * known_count > max(2, len(current_names))
@@ -171,22 +225,17 @@ def find_later_headers(data: bytes, delimiter: str, header: Sequence[str], schem
             )
             or any(map(_ID_NAME_PATTERN.fullmatch, own_names))
         ):
-            headers.append(candidate)
-        elif (name := next((each for each in text_names if each in names), None)) and (
-            known_count > 1 or len(cells) != len(header) or not _has_repeated_label(data, cells, columns)
-        ):
+            yield _NamedLine(candidate, tuple(names))
+        elif name := next((each for each in text_names if each in names), None):
+            if (index := names.index(name)) in used_indexes:
+                continue
             # A column's name can be a sentence, such as the question of a form.
             has_shape = separator == delimiter and len(cells) == len(header)
             is_possible = has_only_names or (has_shape and not any(map(str.isdecimal, names)))
-            weak_headers["text", names.index(name)].setdefault(line, candidate if is_possible else None)
+            label_index = columns.get("label") if known_count == 1 and len(cells) == len(header) else None
+            yield _NamedLine(candidate if is_possible else None, tuple(names), ("text", index), label_index)
         elif name := min(own_names & {"label", "task"}, default=None):
-            weak_headers[name, names.index(name)].setdefault(line, candidate if has_only_names else None)
-    # One shared name does not prove a header, and a column can have that value in many different rows.
-    for name, index in columns:
-        if name in (*COLUMN_NAMES, "text_pair"):
-            weak_headers.pop(("text", index), None)
-    headers += [each for lines in weak_headers.values() if len(lines) == 1 for each in lines.values() if each]
-    return sorted(headers)
+            yield _NamedLine(candidate if has_only_names else None, tuple(names), (name, names.index(name)))
 
 
 def _can_replace_header(cells: tuple[str, ...], header: Sequence[str], schema: RowSchema) -> bool:
@@ -204,9 +253,18 @@ def _can_replace_header(cells: tuple[str, ...], header: Sequence[str], schema: R
     )
 
 
-def _has_repeated_label(data: bytes, cells: Sequence[str], columns: Sequence[tuple[str, int]]) -> bool:
-    """A label that occurs elsewhere in data is no column's name."""
-    return any(name == "label" and data.count(cells[index].encode()) > 1 for name, index in columns)
+def _has_same_label(data: bytes, delimiter: str, line: _NamedLine) -> bool:
+    """Return whether line has no label, or that of another line of data. Neither is a column's name."""
+    if (index := line.label_index) is None:
+        return False
+    if not (label := "".join(line.names[index : index + 1])):
+        return True
+    others = (
+        tuple(normalize_names(_parse_names([other], delimiter, is_strict=False)[0]))
+        for other in data.splitlines()
+        if label in decode_line(other).lower()
+    )
+    return any(names != line.names and names[index : index + 1] == (label,) for names in others)
 
 
 def normalize_names(names: Sequence[str]) -> list[str]:

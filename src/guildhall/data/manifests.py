@@ -34,6 +34,15 @@ class ManifestReader:
             name not in (self._get_names(path) or (name,)) for path, name in _list_manifests(file).items()
         )
 
+    def find_conflict(self, file: Path) -> Path | None:
+        """Return the directory of a shard in which both a dataset and splits were saved, in any order."""
+        if file.suffix != ".arrow" or not _SHARD_PATTERN.fullmatch(file.name):
+            return None
+        for directory in file.parent, file.parent.parent:
+            if all(self._get_names(directory / name) is not None for name in (_STATE_FILE, _SPLITS_FILE)):
+                return directory
+        return None
+
     def is_cache(self, file: Path) -> bool:
         """Return whether file is another Arrow file of a saved dataset, which can hold its earlier rows."""
         names = self._get_names(file.parent / _STATE_FILE)
@@ -43,6 +52,11 @@ class ManifestReader:
         """Return why it is unknown whether file is current."""
         if not (match := _SHARD_PATTERN.fullmatch(file.name)):
             return None
+        if directory := self.find_conflict(file):
+            return (
+                f"{directory}: refused: it has both {_STATE_FILE} and {_SPLITS_FILE}, so one is from an "
+                "earlier save; delete the directory, and save the dataset again"
+            )
         if file.suffix == ".arrow":
             for path in _list_manifests(file):
                 if self._get_names(path) == frozenset():
