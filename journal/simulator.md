@@ -76,6 +76,13 @@ The runs with [bounded staleness](regions-and-staleness.md#choice) came later.
 With periods, seeds 200,000 to 200,499 had no violation in 28,716 steps and 4,785 faults. They had 3,893 visits with a period,
 1,439 changes of period, 320 failovers within a period and 2,348 skips for slow nodes.
 
+### With slow links and late replies
+
+In 15% of the seeds, one member has a [slow link](slow-links.md), which in half of them also loses data. In a quarter, 3% of the replies are late. Half of the following seeds were protected.
+The 141 seeds with a slow link from 8,000,000 to 8,000,999 had no violation. An earlier version kept the losses while it required steps without a skip, and three seeds failed: a retransmission outlasted the grace period, which may skip a healthy node.
+Of 259 seeds from 8,100,000 on, only the protected, projected 8,100,057 failed, through an error of the liveness check that remains. Two members demand three, and one of them has a discount of 63%.
+It does not count for the other, so both are rightly skipped, but the check assumes that the other would take part.
+
 ### Release 0.5.0
 
 | Seeds | Commit | Violations |
