@@ -80,7 +80,7 @@ With periods, seeds 200,000 to 200,499 had no violation in 28,716 steps and 4,78
 
 In 15% of the seeds, one member has a [slow link](slow-links.md), which in half of them also loses data. In a quarter, 3% of the replies are late. Half of the following seeds were protected.
 The 141 seeds with a slow link from 8,000,000 to 8,000,999 had no violation. An earlier version kept the losses while it required steps without a skip, and three seeds failed: a retransmission outlasted the grace period, which may skip a healthy node.
-Of 259 seeds from 8,100,000 on, only the protected, projected 8,100,057 failed, through an error of the liveness check that remains. Two members demand three, and one of them has a discount of 63%.
+Of 259 seeds from 8,100,000 on, the protected, projected 8,100,057 and 8,100,249 failed, through one error of the liveness check that remains. In the first, two members demand three, and one of them has a discount of 63%.
 It does not count for the other, so both are rightly skipped, but the check assumes that the other would take part.
 
 ### Release 0.5.0
