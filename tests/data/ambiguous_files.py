@@ -505,6 +505,35 @@ LATER_CASES = {
             *(create_risk("fourth"), "annotator chose", "annotator chose"),
         ],
     ),
+    "interfaces without complete entities": Case(
+        (ENTITIES, CODES),
+        {
+            "a.jsonl": encode_lines(
+                *(
+                    {"text": text, "tokens": [{"text": "Bob"}], "answer": "accept", **fields}
+                    for text, fields in (
+                        (BOB.text, {"spans": [SPAN], "_view_id": "review", "view_id": "ner_manual"}),
+                        (BOB.text, {"spans": [SPAN], "_view_id": "relations"}),
+                        ("no cough", {"_view_id": "review", "view_id": "ner_manual"}),
+                        ("Bob secret", {"spans": [SPAN], "_view_id": "review", "view_id": "ner"}),
+                        ("Bob secret", {"spans": [SPAN], "_view_id": "choice", "accept": ["high"]}),
+                        ("Bob secret", {"_view_id": "relations"}),
+                    )
+                )
+            ),
+            "b.jsonl": encode_lines({"text": "secret", "labels": ["R50"], "_view_id": "ner_manual"}),
+        },
+        [BOB, BOB, NO_ENTITY, *["judges one suggestion"] * 2, "has no label", "judges one suggestion"],
+    ),
+    "flat controls": Case(
+        (URGENCY, RISK),
+        {
+            "a.csv": "text,label,risk\nfirst,low,high\n",
+            "b.jsonl": encode_lines({"text": "secret", "label": "low", "risk": "high", "annotation_id": 1}),
+            "task=risk/c.csv": "text,label,risk,annotation_id\nsecond,high,high,1\nsecret,low,high,2\n",
+        },
+        [Example("first", "urgency", "low"), "named like a task", create_risk("second"), "named like a task"],
+    ),
     "dataset beside splits": Case(
         (RISK,),
         {

@@ -173,7 +173,9 @@ def create_prodigy(generator):
         span = {"start": 0, "end": 3, "label": "PERSON", "comment": MARKER}
         row_fields, span_fields = generator.choice(
             [
-                *[({}, {})] * 6,
+                *[({}, {})] * 10,
+                ({"_view_id": "review", "view_id": "ner"}, {}),
+                ({"_view_id": "choice", "accept": ["high"]}, {}),
                 ({"answer": generator.choice(("reject", "ignore"))}, {}),
                 ({"_view_id": "ner"}, {}),
                 ({}, {"answer": "reject"}),
@@ -221,6 +223,17 @@ def create_label_studio(generator):
     return {"a.json": json.dumps(tasks)}, examples
 
 
+def create_flat_label_studio(generator):
+    """The control "risk" is beside an imported label."""
+    rows, examples = [], []
+    for index in range(8):
+        fields = {"risk": "high"} if generator.random() < 0.2 else {}
+        text = MARKER if fields else create_text(generator, index)
+        rows.append({"text": text, "label": "low", "annotation_id": index, **fields})
+        examples.append(Example(text, URGENCY.name, "low"))
+    return {"a.json": json.dumps(rows)}, examples
+
+
 def create_tmx(generator):
     texts = [create_text(generator, index) for index in range(5)]
     codes = " ", "<ph>&lt;br/&gt;</ph>", f" <ph>{MARKER}</ph>", f"<ut>{MARKER}</ut>"
@@ -231,7 +244,14 @@ def create_tmx(generator):
 
 WRITERS = (
     *(create_table, create_json, create_parquet, create_arrow, create_text_file),
-    *(create_conll, create_prodigy, create_choices, create_label_studio, create_tmx),
+    *(
+        create_conll,
+        create_prodigy,
+        create_choices,
+        create_label_studio,
+        create_flat_label_studio,
+        create_tmx,
+    ),
 )
 
 

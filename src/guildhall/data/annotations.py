@@ -16,7 +16,8 @@ MISSING_VALUES = ("NULL", "NA")
 _SECOND_TEXT_NAMES = frozenset(SECOND_TEXT_NAMES)
 _TARGET_NAMES = frozenset((*OTHER_LABEL_NAMES, "spans", "ner_tags"))
 # The interfaces of Prodigy in which an annotator decides on every entity, or on every label, of a text.
-_COMPLETE_VIEWS = ("ner_manual", "spans_manual", "choice", "blocks", "review", "relations")
+_SPAN_VIEWS = ("ner_manual", "spans_manual")
+_COMPLETE_VIEWS = {"spans": (*_SPAN_VIEWS, "blocks"), "labels": ("choice", "blocks")}
 # Label Studio exports these in place of a text that it imported as a file.
 FILE_PREFIXES = ("/data/upload/", "/data/local-files/", "/storage-data/")
 _REFERENCE_PATTERN = re.compile(r"(?:[a-z][\w+.-]*://|/?(?:tasks|upload)/\d+/).*")
@@ -90,18 +91,29 @@ def add_omitted_spans(values: Values) -> None:
         return
     tokens = values.get("tokens")
     has_token_objects = isinstance(tokens, list) and tokens and convert_to_mapping(tokens[0]) is not None
-    has_span_view = values.get("_view_id") in ("ner_manual", "spans_manual")
+    view = _get_view(values)
+    has_span_view = view in _SPAN_VIEWS or (has_token_objects and view in ("", "blocks"))
     has_target = "accept" in values or has_content(values.get("label"))
-    if is_accepted(values) and (has_token_objects or has_span_view) and not has_target:
+    if is_accepted(values) and has_span_view and not has_target:
         values["spans"] = []
+
+
+def _get_view(values: Values) -> str:
+    """Return the interface of Prodigy in which the row was annotated, or an empty string."""
+    if not has_content(view := values.get("_view_id")):
+        return "choice" if isinstance(values.get("accept"), list) else ""
+    return str(values.get("view_id") or view) if view == "review" else str(view)
 
 
 def require_complete_list(values: Values, column_name: str) -> None:
     """values has the target of a task whose documented column is column_name, and for which [] is valid."""
-    if has_content(view := values.get("_view_id")) and view not in _COMPLETE_VIEWS:
+    view = _get_view(values)
+    # The interface for relations can annotate entities too, but a row without one does not show that.
+    has_related_spans = view == "relations" and column_name == "spans" and has_content(values.get("spans"))
+    if view and view not in _COMPLETE_VIEWS[column_name] and not has_related_spans:
         raise InvalidInputError(
-            "has a _view_id in which the annotator judges one suggestion, so its other entities or labels "
-            "are unknown; annotate it in a manual interface"
+            "has a _view_id in which the annotator judges one suggestion or another kind of target, so its "
+            "other entities or labels are unknown; annotate it in a manual interface"
         )
     if isinstance(values.get(column_name), list):
         return

@@ -76,7 +76,8 @@ class ExampleParser:
         self._labelled_readers = [reader for reader in self.readers if not reader.task.is_for_text]
         # A column that is named like a task probably holds its targets.
         names = (convert_to_column_name(reader.task.name) for reader in self._labelled_readers)
-        self._task_columns = tuple(name for name in names if spec.has_task_heads and name not in COLUMN_NAMES)
+        has_columns = spec.has_task_heads or (reader_version >= 5 and len(self._labelled_readers) > 1)
+        self._task_columns = tuple(name for name in names if has_columns and name not in COLUMN_NAMES)
 
     @functools.cached_property
     def schema(self) -> RowSchema:
@@ -206,6 +207,8 @@ class ExampleParser:
             annotations.require_present_text(layout, columns, document.text_pair)
             annotations.require_no_reference(document.text, columns)
             reader = self.readers[document.task_index]
+            if "annotation_id" in columns and "control_names" not in columns:
+                self._require_no_other_control(reader, columns)
             if has_content(columns.get("task")) or not reader.may_lack_target(columns):
                 return document
             if reader.task.is_for_text:
@@ -247,6 +250,15 @@ class ExampleParser:
         if reader and not reader.task.is_for_text and (document := reader.read_row(values)):
             return document
         return self._read_unlabelled_text(values, task_name)
+
+    def _require_no_other_control(self, reader: ExampleReader, values: Values) -> None:
+        """A flat export of Label Studio has each control as a column, beside the imported ones."""
+        own_name = convert_to_column_name(reader.task.name)
+        if has_content(values.get("task")):
+            values = {name: values.get(name) for name in (own_name, "label")}
+        if own_name in reader.get_schema().column_names or values.get(own_name) == values.get("label"):
+            values = {**values, own_name: None}
+        self._require_no_task_column(values)
 
     def _require_no_task_column(self, values: Values) -> None:
         if name := next((name for name in self._task_columns if has_content(values.get(name))), None):

@@ -27,7 +27,9 @@ OTHER_LABEL_NAMES = (
 )
 # Prodigy and Label Studio add these to an annotated row. Reader version 4 ignored them.
 TOOL_NAMES = ("_view_id", "annotation_id")
-QUALIFIER_NAMES = ("answer", *SECOND_TEXT_NAMES, *OTHER_LABEL_NAMES, *TOOL_NAMES)
+# A review of Prodigy names the reviewed interface in view_id.
+_VERSION_5_NAMES = (*TOOL_NAMES, "view_id")
+QUALIFIER_NAMES = ("answer", *SECOND_TEXT_NAMES, *OTHER_LABEL_NAMES, *_VERSION_5_NAMES)
 # A crash or an unfinished copy leaves such runs in place of parts of rows.
 NUL_RUN = b"\0" * 4
 NUL_RUN_PROBLEM = "has a run of NUL bytes, so the file may be damaged"
@@ -65,7 +67,7 @@ def find_columns(
             for key in text_keys.get(name, name), name:
                 if indexes.setdefault(key, index) != index:
                     raise InvalidInputError(f"has more than one {name!r} column")
-        elif name in QUALIFIER_NAMES and reader_version >= (5 if name in TOOL_NAMES else 4):
+        elif name in QUALIFIER_NAMES and reader_version >= (5 if name in _VERSION_5_NAMES else 4):
             indexes.setdefault(name, index)
     if "text" not in indexes:
         raise InvalidInputError(f"has no 'text' column{describe_text_names(schema)}")
