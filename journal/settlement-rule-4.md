@@ -47,7 +47,7 @@ A score cannot tell an honest task from a useless one. We ran nine cooperatives 
 A visit's size and its samples' length may explain a rate up to their ratio to the typical ones. That also ends the bonus for a small quota, and the cost of a long period in a step that clips every update.
 A length therefore no longer needs the support of the scores: twelve times the tokens had scored 1.2 times as much, so that check had only underpaid honest members.
 
-**Suspicion** has three sources. A discount that starts late shows that the member's earlier samples were probably as wrong as the later ones. A constant one shows nothing. A task that is supplied but stays unlearned has wrong labels, which the label test cannot see.
+**Suspicion** has three sources. A discount that starts late shows that the member's earlier samples were probably as wrong as the later ones. A constant one shows nothing, and neither does one that has ended. A task that is supplied but stays unlearned has wrong labels, which the label test cannot see.
 In a classification model's first 200 steps, that test has hardly started. A suspected member is paid by its score, relative to the band from 60 to 80% of all members.
 Clearly helpful updates clear it, unless its own recorded task is the unlearned one.
 
@@ -91,6 +91,8 @@ Three months of 4,000 members take 0.25 s of arithmetic, against 0.19 s under ve
 - With task heads, random labels earn most of a share in a month that ends before or soon after their discount starts. That took up to 100 steps in our runs, and 220 for pair classification in [later ones](label-test-limits.md#clusters).
 - Whole tasks of random multi-label or regression targets earned up to 100% in those runs, because learning their frequencies lowers the loss.
 - An honest task whose loss has not fallen by 3% after about 150 steps looks like one with random labels, and earns little. While such a task exists, so can a member whose own task was solved long ago: one earned 81%.
+- A member whose discount begins and ends within one month can lose that month's correct samples too, because the sums have no order within a month.
+- A task of random labels is no longer suspected after a model change, or once it has been unsupplied for one to three times as long as it was supplied.
 - In a classification model, a solved task's small updates can look like memorized rows, unless the task is recorded.
 - One of two members still gains up to 36% by training alone. The ledger is the same as if the other had an outage, and half of the batch is no small step.
 - If the members that remain after a departure are worth less than a fifth of those that left, the hundredth step afterward moves more than 5%.
@@ -127,9 +129,15 @@ Here each sum is pooled over the counted months, each multiplied by `multiplier`
 
 ```text
 noise      = 4000 * (P * (absolute_excess - |net_excess|) // divisor) // isqrt(1000 * max(1000, applied_W // 1000))
-discount   = 1000 - 1000 * applied^2 // (undiscounted * max(1, twice))
 share      = 1000 * net // max(1, gross)
 visit_size = undiscounted // applied_W
+```
+
+`discount`, and so `quality`, is by month. In it, the sums cover that month and the later ones, and those with a prime the earlier ones. It is 0 without such samples.
+
+```text
+variation = 1000 - 1000 * applied^2 // (undiscounted * max(1, twice))
+discount  = max(0, variation - 1000 * (undiscounted' - applied') // (undiscounted' + undiscounted // 4))
 ```
 
 A **group** has the members with one recorded task of the model, or those without one. In a model with one task, all members form one group.
@@ -158,7 +166,7 @@ quality   = min(value - suspicion * max(0, value - strict), max_rate_percent / 1
 
 A settlement records the tasks' `suspicions`, `harm` and `early_suspicion` as `model_tasks`. They are measured at each `stop`, a multiple of 16, from the current model's steps among the 64 before it.
 With `a` and `b` as a value at the last two stops up to `end_step`, the settlement uses `a + (b - a) * (end_step % 16) // 16`.
-A task's `loss` is its held-out losses in those steps, in thousandths of the untrained ones. It is 0 if all of those steps list the task as unsupplied.
+A task's `loss` is its held-out losses in those steps, in thousandths of the untrained ones. It is 0 if all of those steps list the task as unsupplied, and so do this model's positive steps `(stop // 2^k - j) * 2^k`, for `j` of 1 and 2 and each `k` from 5 on.
 
 ```text
 age             = ramp(steps of this model, 112, 176) with task heads, and otherwise from 32 to 96
@@ -189,5 +197,5 @@ A settlement records the earlier months' adjustments that it used, because a mon
 
 ## Costs
 
-The five new sums are missing from the snapshots of release 0.5.0, so the first settlement or breakdown that counts its steps [scans them](continuous-settlement.md#earlier-releases) once. Each preview also reads 80 records.
+The five new sums are missing from the snapshots of release 0.5.0, so the first settlement or breakdown that counts its steps [scans them](continuous-settlement.md#earlier-releases) once. Each preview also reads about 100 records.
 A veto or an absence now lowers the pay of its own month in full, and no later month's. Version 3 spread it over three months.

@@ -11,6 +11,8 @@ from guildhall.accounting.entries import Reason
 from guildhall.accounting.pay.model_tasks import (
     interpolate_model_tasks,
     list_measurement_steps,
+    list_sampled_steps,
+    may_be_sampled,
     measure_model_tasks,
 )
 from guildhall.accounting.pay.month_values import SINGLE_TASK, ModelTasks
@@ -103,6 +105,16 @@ def test_constant_discount_of_a_small_dataset_is_no_evidence_against_its_labels(
     assert percentages[3] / percentages[0] == pytest.approx(2 / 32 * (1 - discount / 1000), rel=0.001)
 
 
+@pytest.mark.parametrize("discounted_step_count", [0, 40])
+def test_corrected_labels_earn_in_full_in_the_month_in_which_their_discount_has_ended(discounted_step_count):
+    rates, discounts = [1000] * 3 + [-300], [0] * 3 + [990]
+    wrong = create_noisy_steps(rates, 500, 40) + create_noisy_steps(rates, 500, 400, discount=discounts)
+    corrected = create_noisy_steps([0] * 4, 100, discounted_step_count, discount=discounts)
+    corrected += create_noisy_steps([0] * 4, 100, 200 - discounted_step_count)
+    percent = compute_relative_pay(wrong, corrected, [], model_tasks=SHARED_HEAD)[3]
+    assert percent == 100 - discounted_step_count / 2
+
+
 def test_discounted_member_with_helpful_updates_loses_only_its_discount():
     month = create_noisy_steps([1000] * 5 + [50], [500] * 5 + [25], discount=[0] * 5 + [500])
     assert compute_relative_pay(month, model_tasks=THREE_TASKS) == [100] * 5 + [50]
@@ -131,14 +143,17 @@ def test_negative_scores_do_not_clear_a_member_while_a_task_is_worse_than_untrai
     assert compute_relative_pay(month, model_tasks=replace(UNLEARNED_TAGS, harm=1000)) == [100] * 5 + [0]
 
 
-def measure_constant_losses(end_step, ratio, model=None, unsupplied_tasks=()):
+def measure_constant_losses(end_step, ratio, model=None, unsupplied_steps=()):
     """The first task has ratio times its untrained loss, and the others have half of theirs."""
     control = MemoryLedger().control
     control = replace(control, manifest=replace(control.manifest, model=model or MIXED_SPEC))
     count = len(control.manifest.model.tasks)
     fields = {"task_losses": (ratio, *[0.5] * (count - 1)), "untrained_losses": (1.0,) * count}
     records = [
-        SimpleNamespace(step=step, unsupplied_tasks=unsupplied_tasks, **fields) for step in range(end_step)
+        SimpleNamespace(
+            step=step, format_version=6, unsupplied_tasks=(0,) * (step in unsupplied_steps), **fields
+        )
+        for step in range(end_step)
     ]
     measurements = (measure_model_tasks(control, stop, records) for stop in list_measurement_steps(end_step))
     return interpolate_model_tasks(*measurements, end_step)
@@ -165,9 +180,21 @@ def test_task_is_suspected_once_it_has_had_time_and_is_still_unlearned(
     assert measure_constant_losses(end_step, ratio) == expected
 
 
-def test_task_that_nobody_supplies_raises_no_suspicion():
-    model_tasks = measure_constant_losses(200, 1.05, unsupplied_tasks=(0,))
+@pytest.mark.parametrize("first_unsupplied_step", [0, 3])
+def test_task_that_nobody_supplies_raises_no_suspicion(first_unsupplied_step):
+    model_tasks = measure_constant_losses(200, 1.05, unsupplied_steps=range(first_unsupplied_step, 200))
     assert not any([*model_tasks.suspicions.values(), model_tasks.harm])
+
+
+def test_audit_keeps_every_step_that_a_later_measurement_samples():
+    for stop in range(0, 5000, 16):
+        assert all(may_be_sampled(step, stop) for step in list_sampled_steps(stop))
+
+
+@pytest.mark.parametrize("end_step", [240, 330, 440])
+def test_unlearned_task_stays_suspected_after_its_supplier_has_stopped(end_step):
+    model_tasks = measure_constant_losses(end_step, 1, unsupplied_steps=range(220, end_step))
+    assert max(model_tasks.suspicions.values()) == 1000
 
 
 @pytest.mark.parametrize(("end_step", "expected_suspicion"), [(0, 1000), (112, 1000), (176, 400), (224, 0)])

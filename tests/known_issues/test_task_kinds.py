@@ -78,3 +78,11 @@ def test_harmful_updates_that_no_discount_finds_earn_little_without_a_recorded_t
     """These are the scores per sample of real text, and of a protected node's uniformly random words."""
     month = create_noisy_steps([11_000] * 7 + [-15_000], 5000)
     assert compute_relative_pay(month, model_tasks=THREE_TASKS)[7] <= 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sums of a month have no order")
+def test_labels_that_are_corrected_within_their_first_month_earn_for_the_rest_of_it():
+    rates = [1000] * 3 + [-300]
+    month = create_noisy_steps(rates, 500, 40) + create_noisy_steps(rates, 500, 400, discount=[0] * 3 + [990])
+    month += create_noisy_steps([0] * 4, 100, 200)
+    assert compute_relative_pay(month, model_tasks=THREE_TASKS)[3] >= 0.85 * 100 * 200 / 640

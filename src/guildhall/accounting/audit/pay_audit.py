@@ -1,6 +1,5 @@
 """Reproduces the periods, quotas, discounts and settlement terms of an export from its earlier records."""
 
-from collections import deque
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -23,6 +22,7 @@ from guildhall.accounting.pay.model_tasks import (
     WINDOW_STEP_COUNT,
     interpolate_model_tasks,
     list_measurement_steps,
+    may_be_sampled,
     measure_model_tasks,
 )
 from guildhall.accounting.pay.settlement import Settlement
@@ -61,7 +61,8 @@ class PayAuditor:
         self._step_count_without_rules = 0
         # By rule version, the last end_step of a month that it can have settled.
         self._last_end_steps: dict[int, int] = {}
-        self._window: deque[StepRecord] = deque(maxlen=WINDOW_STEP_COUNT)
+        # Those that a later call of measure_model_tasks can need.
+        self._records: list[StepRecord] = []
         # By the first step at which each value was measured.
         self._model_tasks = {0: measure_model_tasks(genesis, 0, ())}
 
@@ -144,9 +145,15 @@ class PayAuditor:
         return unverified
 
     def _measure_model_tasks(self, record: StepRecord, control: ControlState) -> None:
-        self._window.append(record)
+        self._records.append(record)
         if self._step_count % UPDATE_INTERVAL_STEPS == 0:
-            model_tasks = measure_model_tasks(control, self._step_count, self._window)
+            stop = self._step_count
+            self._records = [
+                each
+                for each in self._records
+                if each.step >= stop - WINDOW_STEP_COUNT or may_be_sampled(each.step, stop)
+            ]
+            model_tasks = measure_model_tasks(control, stop, self._records)
             if model_tasks != next(reversed(self._model_tasks.values())):
                 self._model_tasks[self._step_count] = model_tasks
 

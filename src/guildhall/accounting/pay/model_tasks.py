@@ -1,7 +1,7 @@
 """What a settlement needs to know about the model's tasks. See journal/settlement-rule-4.md."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection
 
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.pay.month_values import SCALE, ModelTasks, compute_ramp
@@ -11,6 +11,7 @@ from guildhall.accounting.steps.best_version import compute_untrained_losses
 # The tasks are measured at the multiples of this, on the steps of the window before.
 UPDATE_INTERVAL_STEPS = 16
 WINDOW_STEP_COUNT = 64
+MIN_SAMPLING_EXPONENT = 5
 # The suspicion rises between these held-out losses, in thousandths of that of an untrained model. An honest
 # task can stay above 900 for hundreds of steps, and random labels leave their task at about 1,000.
 UNLEARNED_LOSS_RANGE = (970, 990)
@@ -26,6 +27,21 @@ def list_measurement_steps(end_step: int) -> tuple[int, int]:
     """Return the two latest multiples of UPDATE_INTERVAL_STEPS, which describe a month with end_step."""
     stop = end_step - end_step % UPDATE_INTERVAL_STEPS
     return max(0, stop - UPDATE_INTERVAL_STEPS), stop
+
+
+def list_sampled_steps(stop: int) -> set[int]:
+    """Return the steps, besides the window, that show whether a task was supplied.
+
+    Their distance doubles, so a supplier that stops is remembered for about as long as it has trained.
+    """
+    exponents = range(MIN_SAMPLING_EXPONENT, stop.bit_length() - 1)
+    return {((stop >> exponent) - offset) << exponent for exponent in exponents for offset in (1, 2)} - {0}
+
+
+def may_be_sampled(step: int, min_stop: int) -> bool:
+    """Return whether list_sampled_steps can return step for min_stop or a later stop."""
+    # step & -step is the largest power of two that divides step.
+    return step % (1 << MIN_SAMPLING_EXPONENT) == 0 and min_stop < step + 3 * (step & -step)
 
 
 def interpolate_model_tasks(previous: ModelTasks, latest: ModelTasks, end_step: int) -> ModelTasks:
@@ -46,14 +62,17 @@ def interpolate_model_tasks(previous: ModelTasks, latest: ModelTasks, end_step: 
     )
 
 
-def measure_model_tasks(control: ControlState, stop: int, records: Iterable[StepRecord]) -> ModelTasks:
-    """records include the WINDOW_STEP_COUNT steps before stop, and control includes their events.
+def measure_model_tasks(control: ControlState, stop: int, records: Collection[StepRecord]) -> ModelTasks:
+    """records include the window before stop and list_sampled_steps, and control includes their events.
 
     The label test cannot judge a task that the model has not learned, and a task that has only wrong labels
     is never learned. Such a task therefore raises a suspicion, unless nobody supplies it.
     """
     manifest, first_version = control.get_manifest(stop)
     model, steps = manifest.model, range(max(first_version, stop - WINDOW_STEP_COUNT), stop)
+    sampled_steps = {step for step in list_sampled_steps(stop) if step >= first_version}
+    # Earlier formats do not list the unsupplied tasks.
+    sampled = [record for record in records if record.step in sampled_steps and record.format_version >= 5]
     records = [record for record in records if record.step in steps]
     bounds = compute_untrained_losses(model)
     measurements = [
@@ -66,7 +85,7 @@ def measure_model_tasks(control: ControlState, stop: int, records: Iterable[Step
     loss_ratios = dict.fromkeys((task.name for task in model.tasks), 0)
     for index, task in enumerate(model.tasks):
         untrained_loss = math.fsum(losses[index] for _, losses in measurements)
-        if untrained_loss > 0 and not all(index in record.unsupplied_tasks for record in records):
+        if untrained_loss > 0 and not all(index in record.unsupplied_tasks for record in records + sampled):
             loss = math.fsum(losses[index] for losses, _ in measurements)
             loss_ratios[task.name] = int(SCALE * min(2, loss / untrained_loss))
     return ModelTasks(

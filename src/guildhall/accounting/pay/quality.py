@@ -29,7 +29,7 @@ NOISE_ERROR_COUNT = 4
 PEER_TOLERANCE_DIVISOR = 2
 # A suspected member's rate may be this much below the reference, which is the band from 60 to 80% of all.
 SUSPECT_TOLERANCE_DIVISOR = 3
-# The following are in thousandths. The suspicion rises between these varying discounts.
+# The following are in thousandths. The suspicion rises between these results of _list_new_discounts.
 DISCOUNT_RANGE = (100, 250)
 # Between these, the member's undiscounted samples lose their value too, whatever their scores.
 HEAVY_DISCOUNT_RANGE = (250, 600)
@@ -41,16 +41,17 @@ OTHER_TASK_NET_SCORE_RANGE = (130, 250)
 MIN_NORM_FRACTION = Fraction(1, 5)
 
 _UNVERIFIED = VerifiedData()
+_NO_TOTALS = MemberTotals()
 
 
 class Quality(NamedTuple):
-    """The value of one sample, where 1 is typical."""
+    """The value of one sample of one month, where 1 is typical."""
 
-    value: Rational = 1
+    value: Rational
     # After the rate limit.
-    limited_value: Rational = 1
-    # The factor for rows that the model has memorized, in each month in which it is below 1.
-    novelty_factors: Mapping[str, Rational] = {}
+    limited_value: Rational
+    # A further factor, for rows that the model has memorized.
+    novelty_factor: Rational
 
 
 class _Rates(NamedTuple):
@@ -69,8 +70,8 @@ def measure_qualities(
     max_rate_percent: int | None,
     verified_data: Mapping[str, VerifiedData],
     model_tasks: ModelTasks,
-) -> dict[str, Quality]:
-    """Return the qualities of the members with applied samples. multipliers are in thousandths, by month."""
+) -> dict[str, dict[str, Quality]]:
+    """Return the qualities by month, for the members with applied samples. multipliers are in thousandths."""
     members, net_scores, absolute_scores = _pool_months(months, multipliers)
     total_score = sum(
         each * totals.cooperative.score for each, totals in zip(multipliers, months, strict=True)
@@ -82,7 +83,7 @@ def measure_qualities(
     for member_id, member in members.items():
         task = verified_data.get(member_id, _UNVERIFIED).task
         groups[task if task in model_tasks.suspicions and not has_one_task else ""][member_id] = member
-    qualities = {}
+    qualities: dict[str, dict[str, Quality]] = {totals.month: {} for totals in months}
     for task, group in groups.items():
         is_one_task = has_one_task or bool(task)
         ratios = _measure_size_ratios(group, verified_data)
@@ -91,23 +92,24 @@ def measure_qualities(
         compares_norms = is_one_task or not model_tasks.has_heads
         novelty_factors = _compute_novelty_factors(months if compares_norms else (), ratios)
         for member_id, member in group.items():
-            discount = _measure_varying_discount(member)
             net_share = SCALE * net_scores[member_id] // max(1, absolute_scores[member_id])
-            suspicion = _measure_suspicion(discount, net_share, task, model_tasks)
-            value = peer_values.get(member_id, 1)
-            if suspicion:
-                rate = max(rates.rates[member_id], rates.rates[member_id] * ratios[member_id] // SCALE)
-                suspect_value = min(
-                    _value_suspect(rate, reference_rate, rates.noises[member_id]),
-                    1 - compute_ramp(discount, *HEAVY_DISCOUNT_RANGE),
-                )
-                value -= suspicion * max(0, value - suspect_value)
-            limited_value = value
-            if max_rate_percent and value > 1:
-                # Vetoed samples count, because a rule that withholds the worst updates raises the rate.
-                limit = Fraction(max_rate_percent * (member.applied + member.vetoed), 100 * member.applied)
-                limited_value = min(value, limit)
-            qualities[member_id] = Quality(value, limited_value, novelty_factors.get(member_id, {}))
+            rate = max(rates.rates[member_id], rates.rates[member_id] * ratios[member_id] // SCALE)
+            score_value = _value_suspect(rate, reference_rate, rates.noises[member_id])
+            # By discount. Most members have the same one in every month.
+            values: dict[int, tuple[Rational, Rational]] = {}
+            for totals, discount in zip(
+                months, _list_new_discounts(months, multipliers, member_id), strict=True
+            ):
+                if discount not in values:
+                    value = peer_values.get(member_id, 1)
+                    suspect_value = min(score_value, 1 - compute_ramp(discount, *HEAVY_DISCOUNT_RANGE))
+                    if value > suspect_value:
+                        value -= _measure_suspicion(discount, net_share, task, model_tasks) * (
+                            value - suspect_value
+                        )
+                    values[discount] = value, _limit_value(value, member, max_rate_percent)
+                novelty_factor = novelty_factors.get(member_id, {}).get(totals.month, 1)
+                qualities[totals.month][member_id] = Quality(*values[discount], novelty_factor)
     return qualities
 
 
@@ -185,13 +187,37 @@ def _compare_with_peers(
     return values
 
 
-def _measure_varying_discount(member: MemberTotals) -> int:
-    """Return the mean discount in thousandths, relative to the level of the samples that earn most.
+def _list_new_discounts(
+    months: Sequence[MonthTotals], multipliers: Sequence[int], member_id: str
+) -> list[int]:
+    """Return, by month and in thousandths, the discount that is evidence against its undiscounted samples.
 
-    A discount that starts late says that the earlier samples were as bad. A constant one, such as that of a
-    small dataset, has already priced every sample, and gives 0.
+    A discount that starts late says that the earlier samples were as bad. So this is the variation of the
+    discount in that month and the later ones, less its mean in the earlier ones. A constant discount, such as
+    that of a small dataset, gives 0, and so does one that has ended.
     """
-    return SCALE - SCALE * member.applied**2 // (member.undiscounted * max(1, member.twice_discounted))
+    rows = [
+        (each * member.undiscounted, each * member.applied, each * member.twice_discounted)
+        for each, totals in zip(multipliers, months, strict=True)
+        for member in [totals.members.get(member_id, _NO_TOTALS)]
+    ]
+    total_count, total_applied, _ = map(sum, zip(*rows, strict=True))
+    discounts, count, applied, twice_discounted = [], 0, 0, 0
+    for row in rows:
+        count, applied, twice_discounted = count + row[0], applied + row[1], twice_discounted + row[2]
+        variation = SCALE - SCALE * applied**2 // (count * max(1, twice_discounted)) if count else 0
+        earlier_count, earlier_applied = total_count - count, total_applied - applied
+        # The second term of the divisor keeps a few earlier samples from deciding.
+        earlier_discount = SCALE * (earlier_count - earlier_applied) // max(1, earlier_count + count // 4)
+        discounts.append(max(0, variation - earlier_discount))
+    return discounts
+
+
+def _limit_value(value: Rational, member: MemberTotals, max_rate_percent: int | None) -> Rational:
+    """Vetoed samples count, because a rule that withholds a member's worst updates raises its rate."""
+    if not max_rate_percent or value <= 1:
+        return value
+    return min(value, Fraction(max_rate_percent * (member.applied + member.vetoed), 100 * member.applied))
 
 
 def _measure_suspicion(discount: int, net_share: int, task: str, model_tasks: ModelTasks) -> Rational:

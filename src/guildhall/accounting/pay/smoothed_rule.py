@@ -139,7 +139,7 @@ def _compute_attendance_factors(
 
 def _value_month(
     totals: MonthTotals,
-    qualities: Mapping[str, Quality],
+    qualities: Mapping[str, Mapping[str, Quality]],
     lengths: Mapping[str, Fraction],
     factors: Mapping[str, Fraction],
     paid_fraction: int,
@@ -148,8 +148,8 @@ def _value_month(
 ) -> MonthValues:
     values, limited_values, novelty_factors = {}, {}, {}
     for key, counts in totals.sample_counts.items():
-        if quality := qualities.get(key):
-            novelty_factors[key] = quality.novelty_factors.get(totals.month, 1)
+        if quality := qualities[totals.month].get(key):
+            novelty_factors[key] = quality.novelty_factor
             count = counts.applied * novelty_factors[key] * lengths.get(key, 1)
             values[key] = math.floor(count * quality.value)
             limited_values[key] = math.floor(count * quality.limited_value)

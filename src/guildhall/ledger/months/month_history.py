@@ -12,6 +12,7 @@ from guildhall.accounting.pay.model_tasks import (
     WINDOW_STEP_COUNT,
     interpolate_model_tasks,
     list_measurement_steps,
+    list_sampled_steps,
     measure_model_tasks,
 )
 from guildhall.accounting.pay.month_totals import Boundary, MonthTotals, compute_month_totals
@@ -202,6 +203,11 @@ async def _load_model_tasks(replicas: ReplicaClient, view: LedgerView, end_step:
     steps = range(max(0, stops[0] - WINDOW_STEP_COUNT), stops[1])
     while len(encoded_records) < len(steps):
         encoded_records += await replicas.get_records(view.head, steps[len(encoded_records)], steps.stop)
+    sampled_steps = {step for stop in stops for step in list_sampled_steps(stop) if step not in steps}
+    for page in await asyncio.gather(
+        *(replicas.get_records(view.head, step, step + 1) for step in sampled_steps)
+    ):
+        encoded_records += page
     records = await asyncio.to_thread(lambda: list(map(decode_record, encoded_records)))
     previous, latest = (measure_model_tasks(view.control, stop, records) for stop in stops)
     return interpolate_model_tasks(previous, latest, end_step)

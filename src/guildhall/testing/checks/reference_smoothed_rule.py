@@ -76,18 +76,19 @@ def weigh_samples(
             reference = average_band(others, {other: votes[other] for other in others}, 60)
             floor = (mean_weight / 1000) ** 2
             factor = min(factor, max(floor, Fraction(115 * reference, 100 * attendances[key])))
-        value = scores.value_samples(key)
-        if max_rate_percent:
-            value = min(
-                value, max_rate_percent * (1 + Fraction(pooled.vetoed[key], pooled.applied[key])) / 100
-            )
         recent = [month.paid * months[0].quota // month.quota for month in months]
         earlier = [month.retained * months[0].quota * paid_steps[key] // capacity for month in months]
-        values = [
-            math.floor(month.sums.samples[key] * lengths[key] * scores.rate_novelty(month.sums, key) * value)
-            * _find_adjustment_factor(settlement, month.name, key)
-            for month in months
-        ]
+        values = []
+        for index, month in enumerate(months):
+            value = scores.value_samples(
+                key, _measure_discount(months[: index + 1], months[index + 1 :], key)
+            )
+            if max_rate_percent:
+                value = min(
+                    value, max_rate_percent * (1 + Fraction(pooled.vetoed[key], pooled.applied[key])) / 100
+                )
+            value *= month.sums.samples[key] * lengths[key] * scores.rate_novelty(month.sums, key)
+            values.append(math.floor(value) * _find_adjustment_factor(settlement, month.name, key))
         weight = max(sum(map(operator.mul, coefficients, values)) for coefficients in (recent, earlier))
         weights[key] = math.ceil(factor * weight / 10**12)
     return weights
@@ -142,12 +143,10 @@ class _Scores:
         self._find_low_norm = functools.cache(self._compute_low_norm)
         self._month_sums: dict[int, MonthSums] = {}
 
-    def value_samples(self, key: str) -> Fraction:
+    def value_samples(self, key: str, discount: int) -> Fraction:
         sums, task, value = self._sums, self._tasks[key], Fraction(1)
         if task or self._has_one_task:
             value += self._compare_with_peers(key)
-        product = sums.undiscounted[key] * (sums.twice_discounted[key] or 1)
-        discount = 1000 - 1000 * sums.applied[key] ** 2 // product
         net_share = 1000 * sums.net_score[key] // (sums.absolute_score[key] or 1)
         if task:
             task_suspicion = Fraction(self._suspicions[task], 1000)
@@ -255,6 +254,20 @@ def _sum_months(
 def _measure_attendances(months: Sequence[_Month], get_coefficient: Callable[[_Month], int]) -> Counter[str]:
     visits, due = (_sum_months(months, name, get_coefficient) for name in ("visits", "due"))
     return Counter({key: min(_P, _P * visits[key] // count) for key, count in due.items() if count})
+
+
+def _measure_discount(later: Sequence[_Month], earlier: Sequence[_Month], key: str) -> int:
+    def sum_terms(months: Sequence[_Month], name: str) -> int:
+        return sum(month.multiplier * getattr(month.sums, name)[key] for month in months)
+
+    if not (count := sum_terms(later, "undiscounted")):
+        return 0
+    uniformity = (
+        1000 * sum_terms(later, "applied") ** 2 // (count * (sum_terms(later, "twice_discounted") or 1))
+    )
+    earlier_count = sum_terms(earlier, "undiscounted")
+    earlier_discount = 1000 * (earlier_count - sum_terms(earlier, "applied")) // (earlier_count + count // 4)
+    return max(0, 1000 - uniformity - earlier_discount)
 
 
 def _find_adjustment_factor(settlement: Settlement, month: str, key: str) -> Fraction:
