@@ -177,3 +177,7 @@ def double_the_curvature_term(monkeypatch):
 def test_simulator_reports_wrong_noise_or_a_lowered_score(monkeypatch, add_defect, expected_text):
     add_defect(monkeypatch)
     assert expected_text in run_protected_seed(0).violation
+
+
+def test_peer_whose_own_demand_a_discounted_member_cannot_meet_is_no_violation():
+    assert run_protected_seed(8100057, has_projections=True).violation is None

@@ -99,15 +99,14 @@ def _can_meet_demand(shape: ClusterShape, entries: Entries, row: int) -> bool:
         else disclosures != Disclosure.MEMBERS
     )
     scales = 1000 - entries["discount"].astype(np.int64)
-    is_large_enough = 2 * scales >= scales[row]
-    is_peer &= is_large_enough
-    applied_count = np.count_nonzero(is_peer & (entries["status"] == Status.APPLIED))
+    is_applied = is_peer & (entries["status"] == Status.APPLIED)
     is_candidate = (disclosures == disclosures[row]) & (entries["reason"] == Reason.SMALL_GROUP)
-    is_candidate &= is_large_enough
-    return any(
-        applied_count + np.count_nonzero(is_candidate & (min_counts <= count)) >= count
-        for count in range(min_counts[row], len(entries) + 1)
-    )
+    # A candidate that drops out can take others with it. Each counts only peers of at least half its scale.
+    while True:
+        peer_counts = (2 * scales[is_applied | is_candidate] >= scales[:, None]).sum(axis=1)
+        if not (is_unmet := is_candidate & (peer_counts < min_counts)).any():
+            return bool(is_candidate[row])
+        is_candidate &= ~is_unmet
 
 
 def _wait_until(cluster: SimulatedCluster, description: str, condition: Callable[[], bool]) -> None:
