@@ -26,6 +26,8 @@ A node that needs 5 s for the whole model and 1.1 s for a delta thus returns to 
 That lossy link carries less than one delta per step, so no model can be sent ahead: each visit after more than four steps takes 7 s. Keeping 85% of the rate would need a period of 80, and that batch permits about 16.
 The others would keep about half of their rate if the member were never skipped. We chose isolation, so **such a member supplies only a part of its quota**. Only fewer bytes or a faster transfer can give it the rest.
 
+Both ends of an agent's link therefore select BBR where the host offers it, which does not slow down for random loss. The design above remains for the other hosts.
+
 ## What failed
 
 - **A transfer limit of 1.5 times the recent transfers** cut off the whole model after two visits with deltas, and the step had waited for nothing.

@@ -3,6 +3,7 @@ import contextlib
 import socket
 import time
 from dataclasses import replace
+from pathlib import Path
 from unittest.mock import Mock
 
 import msgspec
@@ -17,6 +18,7 @@ from guildhall.transport.connection import (
     Connection,
     ConnectionClosedError,
     ProtocolError,
+    _tune_socket,
     encode_frame,
     open_connection,
     serve_connections,
@@ -136,6 +138,19 @@ def test_both_ends_of_an_agents_link_notice_soon_that_a_partition_has_healed(lin
                 return [get_max_backoff_seconds(each) for each in (client, await connections.get())]
 
     assert max(uvloop.run(run_scenario())) <= 3
+
+
+@pytest.mark.parametrize(("is_agent_link", "expected"), [(True, b"bbr"), (False, b"reno")])
+def test_agents_link_uses_a_congestion_control_that_tolerates_random_loss(is_agent_link, expected):
+    if "bbr" not in Path("/proc/sys/net/ipv4/tcp_allowed_congestion_control").read_text().split():
+        pytest.skip("this host does not offer BBR")
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.socket() as client:
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+        # Between equal addresses, every link uses Reno.
+        client.bind(("127.0.0.2", 0))
+        client.connect(server.getsockname())
+        _tune_socket(client, is_agent_link=is_agent_link)
+        assert client.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0") == expected
 
 
 def test_receive_buffer_follows_the_received_bytes_and_is_released_between_frames():
