@@ -8,6 +8,11 @@ A last section named "The design in release 0.5.0" has the formulas and details 
 
 | Entry | Subject |
 | --- | --- |
+| [Version 4 of the smoothed rule](settlement-rule-4.md) | Pay that does not depend on who shared a step, when a score counts, and the formulas |
+| [Independent visits](independent-visits.md) | A visit that depends only on its own member, and what the varying batch costs |
+| [Reported lengths](reported-lengths.md) | Why a reported length raises a size instead of the pay |
+| [Limits of the evidence](label-test-limits.md) | The label threshold, joiners, each task kind, and the evidence that the ledger cannot hold |
+| [One interpretation per row](one-interpretation-per-row.md) | One policy for all readers, the rejected options, and what remains |
 | [Flat parameters](flat-parameters.md) | Running an ordinary `nn.Module` from one weight vector |
 | [Veto precision](veto-precision.md) | Float64 probe gradients, and float32 passes with a measured margin |
 | [Incentives](incentives.md) | Why random labels were paid after convergence, and the learning-rate decay against it |
@@ -39,6 +44,8 @@ A last section named "The design in release 0.5.0" has the formulas and details 
 
 | Entry | Subject |
 | --- | --- |
+| [Locking the control log](log-lock.md) | Why edits wait for a model change only after a first conflict, and how a dead holder's lock ends |
+| [Replaced checkpoints](replaced-checkpoints.md) | Cosigning replaced checkpoints, so that no member can prevent a cosignature |
 | [Control log](control-log.md) | Ordering edits and steps when any transaction can execute twice |
 | [Step store](step-store.md) | Segments with snapshots as the only index |
 | [API operations](api-operations.md) | One table instead of four, and the import cycle that remains |
@@ -83,6 +90,7 @@ A last section named "The design in release 0.5.0" has the formulas and details 
 
 | Entry | Subject |
 | --- | --- |
+| [Slow and lossy links](slow-links.md) | Deadlines, reports of progress, and the share of the time for long transfers |
 | [Step timeline](step-timeline.md) | Where the time of a step goes in four workloads, beside its limit |
 | [Dispatch order](dispatch-order.md) | Slow members first, fewer changes of node, and what the kernel's scheduler does to 2,000 agents |
 | [Critical path of a step](step-critical-path.md) | Even and odd steps on links, a bug that sent the slowest requests last, and the priorities that gained nothing |
