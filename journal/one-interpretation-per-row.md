@@ -50,6 +50,7 @@ The property test passes for 500 files per format and 2,500 tables. Its 855th ta
 - **A row that is appended to a cut line.** `2,,"cut` and a line break, followed by `3,ignored,"` and a line break, is also an undamaged record with two lines. No reader of those bytes can tell.
   With random cuts in 1,200 tables per writer, an ignored cell trained in 0 to 14. An agent could remember a line that it saw unterminated, but buffered writers leave such lines all the time, a stopped agent sees none, and a rebuild would forget them.
 - **Two different appended headers** that both have `text` in the same ignored column look like rows of a column such as `type`.
-- **A text file that is cut within its first line** is also a whole document without a line break.
+- **A text file that is cut within its first line** is also a whole document without a line break. So is a file that was cut before it was compressed.
+- **A file without a header** whose first row has the cell `text` is refused only if that row has a cell unlike a name, and a later row has `text` in the same column. Otherwise that row is also a valid header.
 - **A Delta Lake file** that was moved away from its log has nothing that identifies it.
 - **An empty list in `spans` or `labels`** has its documented meaning, even if a member's own program writes it for an unannotated row.

@@ -8,8 +8,8 @@
 
 **Fix.** A text file without any line break is one document, which the end of the file terminates. A later column of tags is no candidate if all its entities lie within those of the first, none equals one of them, and it omits some of their tokens. A prediction or a second annotation fails that test.
 
-**Rejected.** A compressed stream's trailer does not end a row, because a file can be cut before it is compressed. The last line of a file with several lines therefore still needs its line break.
+The end of a compressed stream terminates its last row too, because every codec fails on a truncated stream. The first version of this fix left that out, which refused whole archives that their member cannot edit.
 
-**What remains.** A text file that is cut within its first line trains the start of that text. The format has no ignored cell.
+**What remains.** A text file that is cut within its first line, or any file that was cut before it was compressed, trains a part of its last cell.
 
-**Test.** The cases "one document per file" and "nested entities" in `tests/data/test_ambiguous_files.py`.
+**Test.** The cases "one document per file" and "nested entities", and `test_only_the_end_of_a_compressed_stream_terminates_its_last_row`, in `tests/data/test_ambiguous_files.py`.

@@ -177,7 +177,7 @@ CASES = {
     "cut text": Case(
         (ARCHIVE,),
         {"a.csv": "id,text\n1,first\n2,secret wo", "b.txt.gz": gzip.compress(b"second\nsecret wo", mtime=0)},
-        [create_text("first"), "no line break ends", create_text("second"), "no line break ends"],
+        [create_text("first"), "no line break ends", create_text("second"), create_text("secret wo")],
     ),
     "cut label": Case(
         (Task("risk", ("1", "2", "10")),),
@@ -480,6 +480,12 @@ CASES = {
 
 # The fixture of release 0.5.0 has no index of these.
 LATER_CASES = {
+    # This replaces the fixture's case, whose second file was cut before it was compressed: a known issue.
+    "cut text": Case(
+        (ARCHIVE,),
+        {"a.csv": "id,text\n1,first\n2,secret wo", "b.txt": "second\nsecret wo"},
+        [create_text("first"), "no line break ends", create_text("second"), "no line break ends"],
+    ),
     "label within another text": Case(
         (RISK,),
         {"a.csv": "text,label,note\nfirst class,high,\nemail,class,text\nsecret,high,b\n"},
@@ -533,6 +539,24 @@ LATER_CASES = {
             "task=risk/c.csv": "text,label,risk,annotation_id\nsecond,high,high,1\nsecret,low,high,2\n",
         },
         [Example("first", "urgency", "low"), "named like a task", create_risk("second"), "named like a task"],
+    ),
+    "first row with a name": Case(
+        (ARCHIVE,),
+        {"a.csv": "1,text,Call me.\n2,secret,Thanks.\n3,text,Bye.\n", "b.csv": "0,text\n1,first\n0,text\n"},
+        ["could be the header, or a row like a later one", create_text("first")],
+    ),
+    "shards with different hashes": Case(
+        (ARCHIVE,),
+        {
+            f"{name}-{digit * 16}.parquet": encode_parquet([{"text": text}], {})
+            for name, digit, text in (
+                ("test-00000-of-00002", "a", "first"),
+                ("test-00001-of-00002", "b", "second"),
+                ("train-00000-of-00001", "c", "secret 1"),
+                ("train-00000-of-00001", "d", "secret 2"),
+            )
+        },
+        ["with different hashes", create_text("first"), create_text("second")],
     ),
     "dataset beside splits": Case(
         (RISK,),

@@ -258,6 +258,8 @@ WRITERS = (
 def create_case(generator, writer):
     """Case.results has one example for each row. One with MARKER must not be used."""
     files, examples = writer(generator)
-    if all(isinstance(each, str) for each in files.values()) and generator.random() < 0.2:
+    # The end of a compressed stream terminates its last row, so a file that may be cut is not compressed.
+    is_whole = all(isinstance(each, str) and each.endswith(("\n", "]")) for each in files.values())
+    if is_whole and generator.random() < 0.2:
         files = {f"{name}.gz": gzip.compress(content.encode()) for name, content in files.items()}
     return Case(TASKS, files, examples)

@@ -1,6 +1,7 @@
 """A row trains or is uploaded only if it has one interpretation. Every other row has a message."""
 
 import numpy as np
+import pyarrow
 import pytest
 
 from guildhall.config import FileSource
@@ -156,3 +157,18 @@ def test_visit_notices_that_splits_were_saved_again_as_one_dataset(tmp_path):
     case._replace(files=files).write_files(tmp_path / "data")
     with pytest.raises(DatasetChangedError, match="saved again"):
         dataset.read_batch(np.array([2]))
+
+
+@pytest.mark.parametrize(
+    ("suffix", "codec"), [("gz", "gzip"), ("zst", "zstd"), ("bz2", "bz2"), ("lz4", "lz4")]
+)
+def test_only_the_end_of_a_compressed_stream_terminates_its_last_row(tmp_path, suffix, codec):
+    path, spec = tmp_path / f"a.txt.{suffix}", Case((ARCHIVE,), {}, []).spec
+    with pyarrow.CompressedOutputStream(str(path), codec) as stream:
+        stream.write("\n".join(TITLES).encode())
+    assert [each.text for each in list_results(tmp_path, spec)] == TITLES
+    data = path.read_bytes()
+    for length in range(1, len(data)):
+        path.write_bytes(data[:length])
+        *examples, message = list_results(tmp_path, spec)
+        assert isinstance(message, str) and [each.text for each in examples] in ([], TITLES[:1]), length

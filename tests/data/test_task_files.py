@@ -256,7 +256,7 @@ def test_file_gives_its_examples_with_any_line_break_and_in_an_index(tmp_path, n
         write_file(tmp_path / name, content),
         write_file(
             tmp_path / f"{name}.gz",
-            gzip.compress(content.encode()),
+            gzip.compress((content if examples is ENTITIES else content.rstrip()).encode()),
         ),
         write_file((tmp_path / name).with_stem("windows"), "\ufeff" + content.replace("\n", "\r\n")),
         write_file((tmp_path / name).with_stem("macintosh"), content.replace("\n", "\r")),

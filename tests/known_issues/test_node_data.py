@@ -56,3 +56,15 @@ def test_text_file_that_is_cut_within_its_first_line_is_left_out(tmp_path):
 def test_two_appended_headers_with_text_in_one_ignored_column_stop_the_file(tmp_path):
     case = Case((ARCHIVE,), {"a.csv": "text,note\nfirst,\nemail,text\nsecret,a\nphone,text\n"}, [])
     assert create_text("secret") not in list_results(case.write_files(tmp_path), case.spec)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are a whole compressed file")
+def test_row_that_was_cut_before_its_file_was_compressed_is_left_out(tmp_path):
+    case = Case((ARCHIVE,), {"a.txt.gz": gzip.compress(b"first\ncut within a wo")}, [])
+    assert create_text("cut within a wo") not in list_results(case.write_files(tmp_path), case.spec)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first row is also a valid header")
+def test_file_without_a_header_whose_first_row_has_the_cell_text_is_refused(tmp_path):
+    case = Case((ARCHIVE,), {"a.csv": "Bob,text,Call me\nAnn,secret,Thanks\n"}, [])
+    assert create_text("secret") not in list_results(case.write_files(tmp_path), case.spec)

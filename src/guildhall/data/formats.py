@@ -130,6 +130,9 @@ class Chunk(NamedTuple):
         """Return the keys of Values whose cell no delimiter or line break ends, so that it may be cut."""
         if self.is_terminated or self.layout.format == "json" or self.content[-1:] == b"\r":
             return []
+        if self.layout.codec:
+            # Reading fails before the last line unless the writer has ended the compressed stream.
+            return []
         if self.layout.format != "delimited":
             # A text file without any line break is one document, which the end of the file terminates.
             return ["text"] if self.start else []

@@ -127,6 +127,8 @@ def _require_no_other_header(header: _Candidate, later: Iterator[_Candidate], li
                     f"line {number} could be the header, or a row under an earlier one; remove the lines "
                     "above the header, and name the column of the texts 'text'"
                 )
+    if len(header.known_names) == 1 and not all(map(_NAME_PATTERN.fullmatch, header.names)):
+        _require_no_similar_row(header, lines[header.line_index + header.line_count :])
     for other in later if len(header.known_names) == 1 else ():
         # The header of an appended file can add columns.
         is_extension = len(header.names) > 1 and header.names <= other.names
@@ -134,6 +136,18 @@ def _require_no_other_header(header: _Candidate, later: Iterator[_Candidate], li
             raise InvalidInputError(
                 f"line {number} and line {other.line_index + 1} could both be the header; remove the lines "
                 "above the header, or save each table in a file of its own"
+            )
+
+
+def _require_no_similar_row(header: _Candidate, later_lines: list[bytes]) -> None:
+    """header has one known name beside a cell that can be a value, as the first row of a file without one."""
+    names = normalize_names(header.cells)
+    indexes = [index for index, name in enumerate(names) if name in header.known_names]
+    for row in map(normalize_names, _split_lines(later_lines, header.delimiter)):
+        if row != names and any(row[index : index + 1] == [names[index]] for index in indexes):
+            raise InvalidInputError(
+                f"line {header.line_index + 1} could be the header, or a row like a later one that has the "
+                "same word in that column; begin the file with a header that has a short name for each column"
             )
 
 

@@ -10,7 +10,9 @@ from pathlib import Path
 # Hugging Face datasets lists the shards of a dataset in the first, and its splits in the second.
 _STATE_FILE = "state.json"
 _SPLITS_FILE = "dataset_dict.json"
-_SHARD_PATTERN = re.compile(r"(?P<prefix>.*)-\d+-of-(?P<count>\d+)(?:-[0-9a-f]{16})?(?P<suffix>\..+)")
+_SHARD_PATTERN = re.compile(
+    r"(?P<prefix>.*)-(?P<index>\d+)-of-(?P<count>\d+)(?:-[0-9a-f]{16})?(?P<suffix>\..+)"
+)
 
 
 def is_metadata_file(path: Path) -> bool:
@@ -24,7 +26,7 @@ class ManifestReader:
 
     def __init__(self) -> None:
         self._get_names = functools.cache(_read_names)
-        self._get_shard_counts = functools.cache(_list_shard_counts)
+        self._get_conflicts = functools.cache(_find_shard_conflicts)
 
     def is_replaced(self, file: Path) -> bool:
         """Return whether file is a shard that the manifest of its dataset or of its splits omits."""
@@ -63,11 +65,11 @@ class ManifestReader:
                     return f"{path}: refused: it lists no current shard or split; save the dataset again"
             if self._get_names(file.parent / _STATE_FILE):
                 return None
-        if len(self._get_shard_counts(file.parent)[match["prefix"], match["suffix"]]) <= 1:
+        if not (conflict := self._get_conflicts(file.parent).get((match["prefix"], match["suffix"]))):
             return None
         return (
-            f"{file.parent}: refused: the files {match['prefix']}-N-of-M{match['suffix']} have different "
-            "values of M, so some are from an earlier export; delete those"
+            f"{file.parent}: refused: the files {match['prefix']}-N-of-M{match['suffix']} have {conflict}, "
+            "so some are from an earlier export; delete those"
         )
 
 
@@ -89,8 +91,15 @@ def _read_names(path: Path) -> frozenset[str] | None:
         return frozenset()
 
 
-def _list_shard_counts(directory: Path) -> dict[tuple[str, str], set[int]]:
-    counts = collections.defaultdict(set)
+def _find_shard_conflicts(directory: Path) -> dict[tuple[str, str], str]:
+    """By prefix and suffix, return why the shards in directory cannot be those of one export."""
+    shards = collections.defaultdict(list)
     for match in filter(None, map(_SHARD_PATTERN.fullmatch, glob.iglob("*-of-*", root_dir=directory))):
-        counts[match["prefix"], match["suffix"]].add(int(match["count"]))
-    return counts
+        shards[match["prefix"], match["suffix"]].append((int(match["index"]), int(match["count"])))
+    conflicts = {}
+    for key, numbers in shards.items():
+        if len({count for _, count in numbers}) > 1:
+            conflicts[key] = "different values of M"
+        elif len(set(numbers)) < len(numbers):
+            conflicts[key] = "one value of N with different hashes"
+    return conflicts
