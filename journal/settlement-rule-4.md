@@ -105,8 +105,8 @@ Three months of 4,000 members take 0.25 s of arithmetic, against 0.19 s under ve
 | Sum | Term | Over the member's |
 | --- | --- | --- |
 | `samples`, `net`, `gross` | `paid`, `score`, and its absolute value | applied entries |
-| `undiscounted` | `w * 1000 * n` | applied entries |
-| `twice` | `w * paid^2 // (1000 * n)` | applied entries |
+| `undiscounted` | `w * n * (1000 - size_discount)` | applied entries |
+| `twice` | `w * paid^2 // (n * (1000 - size_discount))` | applied entries |
 | `steps`, `data_steps` | 1 | entries, and those whose reason is not `no_data` |
 | `due` | `4 * period` | entries whose reason is not `not_due`, `profile_cost` or `no_data` |
 | `visits` | `4 * period`, or `5 * period` if the entry has a backlog | those of them that have a path |

@@ -105,6 +105,18 @@ def test_constant_discount_of_a_small_dataset_is_no_evidence_against_its_labels(
     assert percentages[3] / percentages[0] == pytest.approx(2 / 32 * (1 - discount / 1000), rel=0.001)
 
 
+@pytest.mark.parametrize("later_discount", [0, 400])
+def test_change_of_a_small_datasets_discount_is_no_evidence_against_its_labels(later_discount):
+    def create_steps(step_count, discount):
+        columns = dict.fromkeys(("discount", "size_discount"), [0] * 3 + [discount])
+        return create_noisy_steps([1000] * 3 + [0], 500, step_count, quotas=[32] * 3 + [2], **columns)
+
+    month = create_steps(240, 830) + create_steps(60, later_discount)
+    percentages = get_percentages(settle_months(month, model_tasks=SHARED_HEAD), 4)
+    expected = 2 / 32 * (0.8 * 0.17 + 0.2 * (1 - later_discount / 1000))
+    assert percentages[3] / percentages[0] == pytest.approx(expected, rel=0.001)
+
+
 @pytest.mark.parametrize("discounted_step_count", [0, 40])
 def test_corrected_labels_earn_in_full_in_the_month_in_which_their_discount_has_ended(discounted_step_count):
     rates, discounts = [1000] * 3 + [-300], [0] * 3 + [990]

@@ -246,6 +246,7 @@ def create_random_step(generator, member_count):
         *(draw_indexes() for _ in range(3)),
         discount=draw_values(0, 0, 500, 990),
         norm_discount=0,
+        size_discount=draw_values(0, 0, 300),
         excluded_count=draw_values(0, 1),
         backlog=draw_values(0, 0, 5),
         period_exponent=draw_values(0, 0, 2),

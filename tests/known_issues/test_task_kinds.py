@@ -13,7 +13,7 @@ from guildhall.learning.label_products import compute_label_direction
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update
 from guildhall.models.factory import build_model
-from tests.accounting.test_quality import create_noisy_steps
+from tests.accounting.test_quality import create_noisy_steps, record_task
 from tests.accounting.test_smoothed_rule import THREE_TASKS, compute_relative_pay
 from tests.support.random_steps import create_step, get_percentages, settle_months
 from tests.support.task_kinds import MIXED_SPEC
@@ -86,3 +86,10 @@ def test_labels_that_are_corrected_within_their_first_month_earn_for_the_rest_of
     month = create_noisy_steps(rates, 500, 40) + create_noisy_steps(rates, 500, 400, discount=[0] * 3 + [990])
     month += create_noisy_steps([0] * 4, 100, 200)
     assert compute_relative_pay(month, model_tasks=THREE_TASKS)[3] >= 0.85 * 100 * 200 / 640
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a solved task's honest member has such scores")
+def test_only_member_of_a_task_earns_little_for_noise():
+    """Its task counts as learned, and it has no discount."""
+    month = create_noisy_steps([1000] * 9 + [0], 1000)
+    assert compute_relative_pay(month, pay_rules=record_task([9]), model_tasks=THREE_TASKS)[9] <= 20

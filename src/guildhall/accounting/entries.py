@@ -113,6 +113,7 @@ TREASURER_COLUMNS = (
     "norm_discount",
     "codec",
     "backlog",
+    "size_discount",
 )
 
 

@@ -107,6 +107,8 @@ ENTRY_DTYPE = np.dtype(
         ("margin_exponent", "u1"),
         # 1 until the member's first completed visit, so that its missed visits do not join its backlog.
         ("awaits_first_visit", "u1"),
+        # Zero unless applied: the discount that the size of the member's dataset alone would cause.
+        ("size_discount", "<u2"),
     ]
 )
 # Each version appended columns to those of the previous one.

@@ -125,6 +125,7 @@ class Planner:
         probe_counts = table.probe_counts * nodes.has_share_node
         return Plan(
             message,
+            allocation=allocation,
             reasons=reasons,
             quotas=quotas,
             catch_up_counts=catch_up_counts,

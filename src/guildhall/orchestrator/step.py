@@ -8,8 +8,10 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.control.events import Event
 from guildhall.accounting.control.pay_rules import LENGTH_SCALE
+from guildhall.accounting.control.quotas import Allocation
 from guildhall.accounting.control.state import ControlState
 from guildhall.accounting.entries import Entries, Reason, Status
+from guildhall.accounting.pay.discounts import compute_size_discounts
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepRecord
 from guildhall.accounting.steps.schedule import list_backlogs, write_backlogs
 from guildhall.accounting.steps.skill_totals import SkillTotals, advance_skill_totals
@@ -70,6 +72,7 @@ class Plan:
     probe_counts: Integers
     relative_lengths: Integers
     visit_sizes: Integers
+    allocation: Allocation
 
 
 def scale_by_length(sample_counts: Integers, relative_lengths: Integers) -> Integers:
@@ -166,6 +169,7 @@ class PendingStep:
         self.entries = entries.take(order)
         control = self._pin.control
         inspector.write_evidence(self.entries)
+        self.entries["size_discount"] = compute_size_discounts(self.plan.allocation, self.entries)
         step_quotas, indexes = self.plan.quotas - self.plan.catch_up_counts, self.entries["member_index"]
         backlogs = parent.get_backlogs(len(step_quotas))[indexes]
         write_backlogs(self.entries, backlogs, step_quotas[indexes])

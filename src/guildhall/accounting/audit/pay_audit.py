@@ -15,6 +15,7 @@ from guildhall.accounting.entries import Entries, create_entries
 from guildhall.accounting.pay.discounts import (
     compute_discounts,
     compute_norm_discounts,
+    compute_size_discounts,
     has_free_norm_discount,
 )
 from guildhall.accounting.pay.model_tasks import (
@@ -94,6 +95,7 @@ class PayAuditor:
                 * has_free_norm_discount(control.manifest.model, entries),
             }
             self._standings = advance_standings(self._standings, entries)
+        expected_columns["size_discount"] = compute_size_discounts(self._allocation, entries) * (version >= 6)
         for name, expected in expected_columns.items():
             for row in np.flatnonzero(entries[name] != expected):
                 raise IntegrityError(

@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.control.pay_rules import PayRules
 from guildhall.accounting.control.quotas import Allocation
-from guildhall.accounting.entries import Entries
+from guildhall.accounting.entries import Entries, Status
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.steps.standings import UNIT, Integers
 from guildhall.formats.entries import DISCOUNT_SCALE
@@ -57,6 +57,13 @@ def compute_norm_discounts(
     """
     discounts = compute_discounts(rules, allocation, standings, steps_ahead)
     return discounts - compute_discounts(rules, allocation, standings, steps_ahead, ignores_norms=True)
+
+
+def compute_size_discounts(allocation: Allocation, entries: Entries) -> Integers:
+    """Return the column size_discount of entries, which has one row per enrolled member."""
+    return np.asarray(
+        allocation.size_discounts.clip(max=MAX_DISCOUNT) * (entries["status"] == Status.APPLIED)
+    )
 
 
 def has_free_norm_discount(spec: ModelSpec, entries: Entries) -> NDArray[np.bool_]:

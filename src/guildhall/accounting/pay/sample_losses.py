@@ -220,8 +220,10 @@ def _list_discounted_samples(
     sample: MemberEntries, size_discount: int, rules: PayRules | None
 ) -> Iterator[tuple[LossCause, Fraction, int]]:
     discounts = compute_sample_discounts(sample.entries) * (sample.entries["status"] == Status.APPLIED)
-    groups = [("small_dataset", sample.select_rows((discounts > 0) & (discounts <= size_discount)))]
-    sample = sample.select_rows(discounts > size_discount)
+    # Entries before format version 6 lack the column.
+    size_discounts = np.maximum(sample.entries["size_discount"], size_discount)
+    groups = [("small_dataset", sample.select_rows((discounts > 0) & (discounts <= size_discounts)))]
+    sample = sample.select_rows(discounts > size_discounts)
     for start in range(0, len(sample.steps), EVIDENCE_ENTRY_COUNT):
         group = sample.select_rows(slice(start, start + EVIDENCE_ENTRY_COUNT))
         groups.append((infer_discount_code(group.entries, rules or PayRules()), group))

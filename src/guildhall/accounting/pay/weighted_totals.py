@@ -51,9 +51,9 @@ class MemberTotals(NamedTuple):
     absolute_excess: int = 0
     # The absolute score of as many applied samples at the step's mean absolute rate.
     magnitude: int = 0
-    # applied without the discounts.
+    # applied with only the discount for the dataset's size, which is no evidence against its data.
     undiscounted: int = 0
-    # applied with each discount applied twice.
+    # applied with the rest of each discount applied twice.
     twice_discounted: int = 0
     # The steps of step_count in which the member had data.
     data_step_count: int = 0
@@ -107,6 +107,7 @@ class WeightedTotals:
         total_score = int(scores.sum())
         expected_scores = _divide_by_samples(total_score, applied)
         due_periods = get_periods(entries) * ~np.isin(entries["reason"], UNSCHEDULED_REASONS)
+        size_factors = DISCOUNT_SCALE - entries["size_discount"].astype(np.int64)
         step = WeightedTotals.create_empty(int(entries["member_index"].max()) + 1)
         step.cooperative[:] = weight, weight * average_quota, total_score
         step.members[:, entries["member_index"]] = (
@@ -118,8 +119,8 @@ class WeightedTotals:
             scores - expected_scores,
             np.abs(scores - expected_scores),
             _divide_by_samples(int(np.abs(scores).sum()), applied),
-            weight * DISCOUNT_SCALE * is_applied * count_used_samples(entries),
-            weight * applied * (DISCOUNT_SCALE - compute_sample_discounts(entries)) // DISCOUNT_SCALE,
+            weight * size_factors * is_applied * count_used_samples(entries),
+            weight * applied * (DISCOUNT_SCALE - compute_sample_discounts(entries)) // size_factors,
             entries["reason"] != Reason.NO_DATA,
             4 * due_periods,
             (4 + (entries["backlog"] > 0)) * due_periods * (entries["sample_count"] > 0),

@@ -107,7 +107,10 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> Mon
             if reason not in (Reason.NOT_DUE, Reason.PROFILE_COST, Reason.NO_DATA):
                 sums.due[key] += 4 * 2**exponent
                 sums.visits[key] += (5 if backlog else 4) * 2**exponent if sample_count else 0
-        for key, status, count, paid_count, score, norm in rows:
+        size_factors = (1000 - entries["size_discount"].astype(int)).tolist()
+        for (key, status, count, paid_count, score, norm), size_factor in zip(
+            rows, size_factors, strict=True
+        ):
             sums.enrollment[key] += weight * average_quota
             if status == Status.VETOED:
                 sums.vetoed[key] += weight * paid_count
@@ -115,8 +118,8 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> Mon
                 ratio = min(5000, int(1000 * (norm**2 / count) / median_square)) if median_square else 1000
                 sums.applied_weight[key] += weight
                 sums.applied[key] += weight * paid_count
-                sums.undiscounted[key] += weight * 1000 * count
-                sums.twice_discounted[key] += weight * paid_count**2 // (1000 * count)
+                sums.undiscounted[key] += weight * size_factor * count
+                sums.twice_discounted[key] += weight * paid_count**2 // (size_factor * count)
                 sums.samples[key] += paid_count
                 sums.net_score[key] += score
                 sums.absolute_score[key] += abs(score)

@@ -36,7 +36,7 @@ from guildhall.accounting.entries import (
     encode_entries,
 )
 from guildhall.accounting.manifest import RetentionPolicy
-from guildhall.accounting.pay.discounts import compute_discounts
+from guildhall.accounting.pay.discounts import compute_discounts, compute_size_discounts
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.records import (
     CHECKPOINT_INTERVAL,
@@ -223,10 +223,12 @@ def _create_entry_template(control: ControlState) -> Entries:
         row["member_index"], row["profile_version"] = member.index, member.profile.version
         if DenyAll() in member.profile.rules:
             row["status"], row["reason"] = Status.VETOED, Reason.DENY_ALL
+            row["awaits_first_visit"] = 1
             row["rule_index"] = member.profile.rules.index(DenyAll())
         elif quota := allocation.quotas[member.member_id]:
             row["status"], row["sample_count"] = Status.APPLIED, quota
             row["node_index"] = max(member.nodes.values(), key=lambda node: node.sample_count).index
         else:
-            row["reason"] = Reason.NO_DATA
+            row["reason"], row["awaits_first_visit"] = Reason.NO_DATA, 1
+    entries["size_discount"] = compute_size_discounts(allocation, entries)
     return entries
