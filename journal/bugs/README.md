@@ -20,6 +20,7 @@ The [README](../../README.md#known-issues) lists those that are still open.
 - [Escapes of MySQL and Spark gave wrong texts](database-and-spark-escapes.md)
 - [Two agents with one identity kept each other from training](duplicate-node.md)
 - [Rows that nobody had annotated trained as no entity](empty-list-of-unannotated-row.md)
+- [The first row of a file without a header became its header](first-row-becomes-header.md)
 - [Multi-hot lists trained the first two labels](flags-become-class-indexes.md)
 - [An excluded task's flat export of Label Studio trained the default task](flat-export-changes-task.md)
 - [A node's full disk made `proof verify` accuse an honest service](full-node-disk-accuses-service.md)
@@ -52,6 +53,7 @@ The [README](../../README.md#known-issues) lists those that are still open.
 - [Rows kept their old task after their partition was renamed behind a link](renamed-partition-keeps-task.md)
 - [Deleted rows trained after `save_to_disk`](resaved-dataset-trains-deleted-rows.md)
 - [A cell with the word Translation made its row the header](row-becomes-header.md)
+- [Two exports with the same number of shards both trained](shards-with-different-hashes.md)
 - [Two nodes reset each other's index](shared-index.md)
 - [A new size was reported after consent had been withdrawn](size-reported-after-withdrawn-consent.md)
 - [A quotation mark before a comma split a record that Spark wrote](spark-quote-before-delimiter.md)
