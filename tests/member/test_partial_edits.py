@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from guildhall import schemas
 from guildhall.accounting.control import events
-from guildhall.accounting.control.state import apply_events
+from guildhall.accounting.control.state import apply_events, validate_rules
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
 from guildhall.accounting.profiles import (
     MAX_RULE_COUNT,
@@ -20,6 +20,7 @@ from guildhall.accounting.profiles import (
     MaxUpdateNorm,
     Profile,
     list_dropped_rules,
+    list_new_projections,
     list_relaxed_rules,
 )
 from guildhall.api.access import authorize_change
@@ -184,8 +185,12 @@ def test_every_possible_veto_is_stored_and_every_other_change_is_reported(client
         assert not list_relaxed_rules(current, stored) and set(stored) <= {*current, *rules}
         assert (DenyAll() in stored) == (DenyAll() in rules)
         missing_rules = list_dropped_rules(rules, stored)
-        if max(len(stored), len(rules)) < MAX_RULE_COUNT:
-            assert not any(isinstance(rule, ExcludeTask) for rule in missing_rules)
+        for rule in missing_rules:
+            # A limit can be lowered indefinitely, so that alone is subject to the record budget.
+            lowers_limit = list_dropped_rules(stored, [rule]) != list(stored)
+            if not list_new_projections(current, [rule]) and not (service.used_bytes and lowers_limit):
+                with pytest.raises(InvalidInputError):
+                    validate_rules(service.control, MEMBER_ID, [*list_dropped_rules(stored, [rule]), rule])
         if receipt:
             assert list(receipt.omitted_rules) == missing_rules
             assert list(receipt.kept_rules) == list_dropped_rules(stored, rules)
@@ -235,11 +240,31 @@ def test_outdated_skill_blocks_no_addition(client):
     assert client.edit_profile(MEMBER_ID, 1, [*rules, TASK_RULE, DenyAll()]) == schemas.ProfileReceipt(2, 0)
 
 
-def test_invalid_edit_without_deny_all_and_stale_edit_change_nothing(client):
+@pytest.mark.parametrize(
+    "invalid_rule", [MaxTotalSkillGain(SKILL_NAMES[4]), MaxSkillGain("misspelled"), ExcludeTask("misspelled")]
+)
+def test_invalid_rule_prevents_no_other_addition(client, invalid_rule):
+    client.service = Service(totals := tuple(map(MaxTotalSkillGain, SKILL_NAMES[:4])))
+    additions = (MaxSkillGain(SKILL_NAMES[0]), TASK_RULE, NORM_RULE)
+    with pytest.raises(PartialEditError) as raised:
+        client.edit_profile(MEMBER_ID, 1, [invalid_rule, *totals, *additions])
+    assert raised.value.receipt.omitted_rules == (invalid_rule,)
+    assert client.get_profile(MEMBER_ID).rules == (*totals, *additions)
+
+
+def test_edit_with_too_many_rules_stores_the_strictest(client):
     client.service = Service(())
-    for rules in ([NORM_RULE, ExcludeTask("misspelled")], [MaxUpdateNorm(index) for index in range(33)]):
-        with pytest.raises(InvalidInputError):
-            client.edit_profile(MEMBER_ID, 1, rules)
+    rules = [MaxSkillGain(SKILL_NAMES[0], limit) for limit in range(MAX_RULE_COUNT)] + [TASK_RULE]
+    with pytest.raises(PartialEditError, match="rule_count=34") as raised:
+        client.edit_profile(MEMBER_ID, 1, [*rules, ExcludeTask("misspelled")])
+    assert raised.value.receipt.omitted_rules == (ExcludeTask("misspelled"),)
+    assert client.get_profile(MEMBER_ID).rules == (rules[0], TASK_RULE)
+
+
+def test_edit_without_a_valid_addition_and_stale_edit_change_nothing(client):
+    client.service = Service((NORM_RULE,))
+    with pytest.raises(InvalidInputError):
+        client.edit_profile(MEMBER_ID, 1, [NORM_RULE, ExcludeTask("misspelled")])
     for base_version in (0, 2):
         with pytest.raises(ConflictError):
             client.edit_profile(MEMBER_ID, base_version, [DenyAll()])

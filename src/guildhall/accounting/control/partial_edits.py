@@ -4,14 +4,7 @@ import functools
 from collections.abc import Sequence
 
 from guildhall.accounting.control.state import ControlState, validate_rules
-from guildhall.accounting.profiles import (
-    DenyAll,
-    Rule,
-    Rules,
-    SkillRule,
-    list_dropped_rules,
-    list_new_projections,
-)
+from guildhall.accounting.profiles import Rule, Rules, list_dropped_rules, list_new_projections
 from guildhall.errors import InvalidInputError
 
 
@@ -30,14 +23,8 @@ def add_keyless_rules(
             return False
         return True
 
-    requested = list(dict.fromkeys(requested))
-    # If requested is itself invalid, the rules that may be the cause are omitted, since none has precedence.
-    if not is_valid(requested):
-        requested = [rule for rule in requested if rule in rules or not isinstance(rule, SkillRule)]
-    if not is_valid(requested):
-        requested = [rule for rule in requested if rule == DenyAll()]
     result = rules
-    for rule in requested:
+    for rule in dict.fromkeys(requested):
         if list_dropped_rules([rule], result) and not list_new_projections(rules, [rule]):
             candidate = _add_rule(result, rule)
             if not is_valid(candidate):
