@@ -4,12 +4,12 @@ import pytest
 
 from guildhall.accounting.control.events import ProfileConfirmed
 from guildhall.accounting.control.tokens import hash_token
-from guildhall.accounting.profiles import MaxUpdateNorm
+from guildhall.accounting.profiles import DenyAll, MaxUpdateNorm
 from guildhall.api.access import authorize_change
 from guildhall.errors import PermissionDeniedError
 from tests.api.test_delayed_writes import KEY_REGISTRATION, NODE_PATH, VETO, Write, create_api
 from tests.support.coroutines import run_async
-from tests.support.member_keys import create_signing_key, sign_state
+from tests.support.member_keys import create_confirmation, create_signed_edit, create_signing_key, sign_state
 
 
 async def create_vetoing_member(role="member"):
@@ -97,3 +97,30 @@ async def test_operator_gains_nothing_by_adding_a_rule_and_keys_then_need_revoke
     assert (await send_write(api, operators_token, KEY_REGISTRATION.operation, keys)).status_code == 403
     await api.complete_write(Write(f"DELETE {NODE_PATH}/certificates", "member"))
     assert (await send_write(api, own_token, KEY_REGISTRATION.operation, keys)).is_success
+
+
+@pytest.mark.parametrize("has_own_rule", [False, True])
+@pytest.mark.parametrize("has_operators_rule", [False, True])
+@run_async
+async def test_operator_registers_no_first_keys_that_enrolled_nodes_would_adopt(
+    has_own_rule, has_operators_rule
+):
+    api = await create_api()
+    own_token, operators_token = await api.issue_token("member"), await issue_member_token(api)
+    rules = ()
+    for token in [own_token] * has_own_rule + [operators_token] * has_operators_rule:
+        body = {"base_version": len(rules), "rules": (rules := (*rules, MaxUpdateNorm(2 - len(rules))))}
+        assert (await send_write(api, token, VETO.operation, body)).is_success
+    control, key = (await api.ledger.metadata.read_view()).control, create_signing_key()
+    keys = {"signed_profile": sign_state(key, control, "keys")}
+    # Every signature of a member without keys registers its key, even on an edit that relaxes nothing.
+    edit = create_signed_edit(key, control, (*rules, DenyAll()))
+    body = {"base_version": len(rules), "rules": edit.rules, "signed_profile": edit.signed_profile}
+    for operation, content in (KEY_REGISTRATION.operation, keys), (VETO.operation, body):
+        with api.expect_no_write():
+            assert (await send_write(api, operators_token, operation, content)).status_code == 403, operation
+    with pytest.raises(PermissionDeniedError, match="has no keys"):
+        authorize_change(control, hash_token(operators_token), create_confirmation(key, control))
+    if not has_operators_rule:
+        renewed_token = await issue_member_token(api, own_token)
+        assert (await send_write(api, renewed_token, KEY_REGISTRATION.operation, keys)).is_success

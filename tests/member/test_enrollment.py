@@ -7,9 +7,11 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.control.enforced_profiles import verify_claim
 from guildhall.cli import node
 from guildhall.client.key_files import create_recovery_key, write_key
-from guildhall.config import AgentConfig, load_config
+from guildhall.config import AgentConfig, load_config, write_config
+from guildhall.config.stored_profile import StoredProfile, get_profile_path
 from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
 from guildhall.member import enrollment
 from guildhall.member.enrollment import enroll_node, renew_node
@@ -17,6 +19,7 @@ from guildhall.schemas import TokenInfo
 from guildhall.transport.certificates import Authority
 from guildhall.transport.node_credentials import read_identity
 from guildhall.transport.tls import create_tls_context
+from tests.agent.test_profile_guard import sign_claim
 from tests.support.certificates import save_tls_config
 
 
@@ -66,6 +69,23 @@ def test_failed_renewal_preserves_the_credentials(client, config):
     with pytest.raises(PermissionDeniedError, match="member_id='clinic'"):
         renew_node(client, config)
     assert config.tls.key_file.read_bytes() == expected
+
+
+@pytest.mark.parametrize("key_source", ["pinned", "stored"])
+def test_restored_node_adopts_no_keys_that_it_has_never_seen(client, config, key_source):
+    """The operator can revoke the nodes of a member without keys, and then register its own."""
+    profile = verify_claim(sign_claim(1), "first")
+    client.get_signing_context.return_value.recovery_key = profile.recovery_key
+    client.enroll_node.reset_mock()
+    with pytest.raises(ConflictError, match="pin-profile"):
+        renew_node(client, config)
+    client.enroll_node.assert_not_called()
+    if key_source == "pinned":
+        config = replace(config, profile=profile)
+    else:
+        write_config(get_profile_path(config), StoredProfile(profile))
+    assert renew_node(client, config) == read_identity(config.tls.certificate_file)
+    client.enroll_node.assert_called_once()
 
 
 def test_renewal_replaces_separate_key_and_certificate_files(client, config, tmp_path):

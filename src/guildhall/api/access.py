@@ -58,18 +58,26 @@ def _authorize_keyless_change(control: ControlState, caller: TokenIssued, change
     if not isinstance(change, ProfileEdited | ProfileConfirmed | MemberKeysChanged):
         return
     member = control.get_member(change.member_id)
-    if member.signed_profile or not member.profile.rules or (caller.origin or "") == member.rule_origin:
+    if member.signed_profile:
+        return
+    has_made_rules = not member.profile.rules or (caller.origin or "") == member.rule_origin
+    # Any first signature registers its keys, which enrolled nodes adopt and which then govern later rules.
+    # A revoked node does not: renew_node requires a pin first.
+    has_nodes = any(node.certificate_serials for node in member.nodes.values())
+    if change.signed_profile and has_nodes and (caller.origin or not has_made_rules):
+        raise PermissionDeniedError(
+            f"member_id={member.member_id!r} has no keys but enrolled nodes, so only its first token, or one "
+            "that descends from it, can create keys, and only if it has made all of the rules. Otherwise "
+            "revoke the member's nodes, run `guildhall key create`, and restore the nodes; see docs/keys.md"
+        )
+    if has_made_rules or isinstance(change, MemberKeysChanged):
         return
     if isinstance(change, ProfileEdited) and not list_relaxed_rules(member.profile.rules, change.rules):
         return
-    # As after the replacement of lost keys, no node then follows the new ones until it is enrolled again.
-    has_nodes = any(node.certificate_serials for node in member.nodes.values())
-    if isinstance(change, MemberKeysChanged) and not has_nodes:
-        return
     raise PermissionDeniedError(
         f"member_id={member.member_id!r} has no keys, so only the token that made all of its rules, or one "
-        "that descends from it, can relax or confirm them or create keys. Without that token, revoke the "
-        "member's nodes, run `guildhall key create`, and restore the nodes; see docs/keys.md"
+        "that descends from it, can relax or confirm them. Without that token, revoke the member's nodes, "
+        "run `guildhall key create`, and restore the nodes; see docs/keys.md"
     )
 
 

@@ -18,8 +18,9 @@ from guildhall.config import (
     write_config,
 )
 from guildhall.config.model_config import replace_model, replace_workers
+from guildhall.config.stored_profile import get_profile_path, load_enforced_profile
 from guildhall.data.paths import record_literal_paths, require_data_files
-from guildhall.errors import GuildhallError, InvalidInputError, PermissionDeniedError
+from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, PermissionDeniedError
 from guildhall.member.pinning import create_first_keys, fetch_profile
 from guildhall.system.durable_files import PRIVATE_FILE_MODE, PUBLIC_FILE_MODE, write_file_atomically
 from guildhall.system.output_directory import create_output_directory
@@ -110,7 +111,8 @@ def renew_node(client: Client, config: AgentConfig) -> NodeIdentity:
     """Replace the node's key and certificate. A running agent uses them from its next connection on.
 
     With a member token, the previous certificate stays valid until the next renewal. An enrollment token
-    invalidates it at once, and also restores a revoked node.
+    invalidates it at once, and also restores a revoked node. That raises ConflictError if the member has
+    keys and the node has neither pinned nor seen any.
     """
     node, token = read_identity(config.tls.certificate_file), client.get_identity()
     if token.member_id != node.member_id:
@@ -121,11 +123,24 @@ def renew_node(client: Client, config: AgentConfig) -> NodeIdentity:
     require_writable_credentials(config.tls)
     key_pem, csr_pem = create_key_and_request()
     if token.role == "enrollment":
+        _require_known_keys(client, config, node.member_id)
         certificate = client.enroll_node(node.member_id, node.node_id, csr_pem, replace_existing=True)
     else:
         certificate = client.renew_certificate(node.member_id, node.node_id, csr_pem, node.serial)
     replace_credentials(config.tls, key_pem, certificate.certificate_pem)
     return read_identity(config.tls.certificate_file)
+
+
+def _require_known_keys(client: Client, config: AgentConfig, member_id: str) -> None:
+    """Any token can register a member's first keys while its nodes are revoked, and an agent adopts them."""
+    if config.profile or (recovery_key := client.get_signing_context(member_id).recovery_key) is None:
+        return
+    if load_enforced_profile(get_profile_path(config), None) is None:
+        raise ConflictError(
+            f"member_id={member_id!r} has {recovery_key=}, which this node has never seen. If your "
+            "organization has created it, run `guildhall node pin-profile` first. Otherwise run "
+            "`guildhall key create --replace-lost`, and check your rules"
+        )
 
 
 def update_node_model(client: Client, config_path: Path, model_factory: str | None = None) -> Path | None:
