@@ -85,11 +85,12 @@ def test_size_of_a_visit_has_a_protected_nodes_probes_and_no_excluded_samples():
     membership = create_membership(["protected"] * 32, events.SkillRegistered("skill", "1" * 64, 256), *edits)
     (plan,) = build_plans(membership, [0])
     assert plan.visit_sizes[:4].tolist() == [288, 288, 288, 32]
-    step = PendingStep(plan, SimpleNamespace(control=membership.control), {"worker": range(4)}, ())
-    entries = create_entries(4)
-    entries["member_index"], entries["is_protected"] = range(4), [1, 0, 1, 1]
-    entries["excluded_count"] = [0, 0, 32, 10]
-    step.record_update("worker", ShardUpdate(step.key, entries.tobytes(), b"", (1,) * 4, (0.1,) * 4, 0))
+    step = PendingStep(plan, SimpleNamespace(control=membership.control), {"worker": range(32)}, ())
+    entries = create_entries(32)
+    entries["member_index"], entries["is_protected"][:4] = range(32), [1, 0, 1, 1]
+    entries["excluded_count"][:4] = [0, 0, 32, 10]
+    durations = (1,) * 4 + (0,) * 28
+    step.record_update("worker", ShardUpdate(step.key, entries.tobytes(), b"", durations, (0.1,) * 32, 0))
     parent = PlannerState(Checkpoint(np.zeros(0, np.float32), np.zeros(0, np.int64)), membership.control, {})
     assert step.reduce_shards(parent, Mock()).quotas.tolist() == [288, 32, 0, 22]
 
@@ -107,10 +108,11 @@ def test_member_with_long_samples_is_slow_only_without_a_known_length(token_coun
     membership = create_membership(["members"] * 32, *changes)
     (plan,) = build_plans(membership, [0])
     assert plan.visit_sizes[:2].tolist() == [2 * token_count, 32]
-    step = PendingStep(plan, SimpleNamespace(control=membership.control), {"worker": range(4)}, ())
-    entries = create_entries(4)
-    entries["member_index"] = range(4)
-    step.record_update("worker", ShardUpdate(step.key, entries.tobytes(), b"", (16, 1, 1, 1), (0.1,) * 4, 0))
+    step = PendingStep(plan, SimpleNamespace(control=membership.control), {"worker": range(32)}, ())
+    entries = create_entries(32)
+    entries["member_index"] = range(32)
+    durations = (16, 1, 1, 1) + (0,) * 28
+    step.record_update("worker", ShardUpdate(step.key, entries.tobytes(), b"", durations, (0.1,) * 32, 0))
     parent = PlannerState(Checkpoint(np.zeros(0, np.float32), np.zeros(0, np.int64)), membership.control, {})
     visits, estimate = step.reduce_shards(parent, Mock()), DurationEstimate()
     estimate.add_members(4)
