@@ -20,6 +20,7 @@ With 1% loss at 90 ms, Reno carries about 200 KB/s. A protected visit with the w
 
 The leader keeps a debt per member, which drains at 15% of the time. It postpones visits only from the second long transfer on, and above 10 s of debt. So the visits come in short series, in which all but the first can use deltas.
 A node that needs 5 s for the whole model and 1.1 s for a delta thus returns to every step after a restart. With a charge for each long transfer, every visit would follow a pause, and would need the whole model again.
+A member's repeated overruns of more than two seconds add to the same debt; see [the stalling disk](bugs/stalling-disk-stalls-steps.md).
 
 ## What a period cannot do
 
@@ -27,6 +28,8 @@ That lossy link carries less than one delta per step, so no model can be sent ah
 The others would keep about half of their rate if the member were never skipped. We chose isolation, so **such a member supplies only a part of its quota**. Only fewer bytes or a faster transfer can give it the rest.
 
 Both ends of an agent's link therefore select BBR where the host offers it, which does not slow down for random loss. The design above remains for the other hosts.
+
+Siblings on one link also slow each other down, because a hedge or a later visit sends another node the whole model. At 600 kbit/s, five such nodes completed no visit in 200 s, whereas one node completed ten. That is open: `tests/known_issues/test_shared_links.py`.
 
 ## What failed
 

@@ -324,3 +324,29 @@ def test_occasional_whole_model_or_distance_alone_postpones_no_visit(durations, 
     assert all(
         later[0] - earlier[0] == pytest.approx(earlier[1] + 0.5) for earlier, later in pairwise(visits)
     )
+
+
+def compute_stall_share(durations, is_completed):
+    """Return the share of time that steps wait for the first member, whose computations take durations.
+
+    Each step is planned before the previous one is recorded.
+    """
+    estimate, indexes, ones = DurationEstimate(), np.arange(4), np.ones(4, np.int64)
+    estimate.add_members(4)
+    now, stall_seconds, computations, is_planned = 0.0, 0.0, cycle(durations), np.ones(4, bool)
+    while now < 2000:
+        is_visited, is_planned = is_planned, ~estimate.find_slow_members(now)
+        estimate.record_plan(is_planned, now)
+        seconds = np.array([next(computations) if is_visited[0] else 0, 0, 0, 0])
+        round_trips = 0.01 * ((seconds == 0) | is_completed)
+        columns = indexes, 0 * ones, ones, ones, seconds + 0.03, round_trips
+        estimate.record_step(Visits(*(each[is_visited] for each in columns)), 0.5 + seconds[0])
+        now += 0.5 + seconds[0]
+        stall_seconds += seconds[0]
+    return stall_seconds / now
+
+
+@pytest.mark.parametrize("is_completed", [False, True])
+@pytest.mark.parametrize("durations", [[8], [8, 0], [7, 0, 0], [3, 9, 0], [20] + [0] * 5])
+def test_stalling_disk_takes_a_bounded_share_of_the_time_in_any_pattern(durations, is_completed):
+    assert 0.5 * MAX_OVERRUN_SHARE < compute_stall_share(durations, is_completed) < 1.25 * MAX_OVERRUN_SHARE

@@ -270,18 +270,18 @@ class DurationEstimate:
         steady_seconds = _find_minima(self._round_trip_history[indexes, -MIN_VISIT_COUNT:])
         steady_seconds = np.maximum(steady_seconds, round_trips)
         spikes = visits.round_trip_seconds - steady_seconds - allowances
+        repeated_overruns = _record_excess(self._overrun_history, indexes, overruns, MIN_VISIT_COUNT)
         self.overrun_seconds[indexes] = np.maximum(
-            _record_excess(self._overrun_history, indexes, overruns, MIN_VISIT_COUNT),
-            _record_excess(self._spike_history, indexes, spikes, MIN_SPIKE_COUNT),
+            repeated_overruns, _record_excess(self._spike_history, indexes, spikes, MIN_SPIKE_COUNT)
         )
-        waits = self._record_long_transfers(visits, allowances)
+        waits = self._record_long_transfers(visits, allowances, repeated_overruns)
         if step_seconds is not None:
             longest_seconds = float(np.maximum(round_trips + self.overrun_seconds[indexes], waits).max())
             own_seconds = min(step_seconds, (step_seconds - longest_seconds) / (1 - HIDDEN_SHARE))
             self._step_durations.append(max(own_seconds, self.typical_visit_seconds))
 
-    def _record_long_transfers(self, visits: Visits, allowances: Floats) -> Floats:
-        """Return the wait for each visit whose transfers take longer than any distance, or else 0.
+    def _record_long_transfers(self, visits: Visits, allowances: Floats, repeated_overruns: Floats) -> Floats:
+        """Return the wait for each visit whose transfers or repeated_overruns exceed any distance, or else 0.
 
         The first such visit costs its member nothing. It may have fetched the whole model, which the next one
         then does not need, unless it is postponed.
@@ -289,7 +289,9 @@ class DurationEstimate:
         indexes, typical_seconds = visits.member_indexes, self.typical_visit_seconds
         # The whole visit counts, because the wait for a first node precedes a hedge's round trip.
         max_seconds = max(MAX_ROUND_TRIP_SECONDS, (1 + ALLOWANCE_FACTOR) * typical_seconds) + allowances
-        is_long = (visits.visit_seconds > max_seconds) & visits.has_transfer
+        # The timers await such overruns too, and one fast visit between them clears overrun_seconds.
+        is_stalling = repeated_overruns > MAX_ROUND_TRIP_SECONDS
+        is_long = (visits.visit_seconds > max_seconds) & (is_stalling | visits.has_transfer)
         waits = (visits.visit_seconds - typical_seconds).clip(0) * is_long
         previous_debts = self._transfer_debts[indexes]
         self._transfer_debts[indexes] += (1 - MAX_OVERRUN_SHARE) * waits
