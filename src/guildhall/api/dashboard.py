@@ -11,11 +11,12 @@ from starlette.responses import RedirectResponse, Response
 from starlette.routing import BaseRoute, Route
 
 DASHBOARD_PATH = "/dashboard/"
+_REDIRECTED_PATHS = ("/", DASHBOARD_PATH.rstrip("/"))
 _MEDIA_TYPES = {".css": "text/css", ".html": "text/html", ".js": "text/javascript", ".svg": "image/svg+xml"}
 
 
 def is_dashboard_path(path: str) -> bool:
-    return path in ("/", DASHBOARD_PATH.rstrip("/")) or path.startswith(DASHBOARD_PATH)
+    return path in _REDIRECTED_PATHS or path.startswith(DASHBOARD_PATH)
 
 
 def create_dashboard_routes() -> list[BaseRoute]:
@@ -30,7 +31,8 @@ def create_dashboard_routes() -> list[BaseRoute]:
             raise HTTPException(404)
         return Response(contents[name], headers=headers, media_type=_MEDIA_TYPES[Path(name).suffix])
 
-    return [Route(DASHBOARD_PATH + "{name:path}", get_file), Route("/", _redirect_to_dashboard)]
+    redirects = [Route(path, _redirect_to_dashboard) for path in _REDIRECTED_PATHS]
+    return [Route(DASHBOARD_PATH + "{name:path}", get_file), *redirects]
 
 
 def _create_security_headers(page: bytes) -> dict[str, str]:

@@ -6,9 +6,11 @@ from http import HTTPStatus
 import numpy as np
 
 from guildhall import schemas
+from guildhall.accounting.control.events import MemberRemoved
 from guildhall.accounting.entries import Status
 from guildhall.testing.checks.evidence import Check, Evidence, find_regressions
 from guildhall.testing.checks.ledger import ExportedLedger
+from guildhall.testing.recording.history import Operation
 
 # step, member_id, status, profile_version and score.
 EntrySummary = tuple[int, str, str, int, int]
@@ -86,8 +88,19 @@ def check_servers_have_no_internal_errors(evidence: Evidence) -> Iterator[str]:
     for operation in evidence.operations:
         is_internal_error = operation.status_code == HTTPStatus.INTERNAL_SERVER_ERROR
         is_valid_read = operation.request.kind not in ("edit", "payout", "settle", "step")
+        is_valid_read &= not _is_withheld_from_former_member(evidence.ledger, operation)
         if is_internal_error or (is_valid_read and operation.is_final and not operation.is_success):
             yield f"{operation} has status_code={operation.status_code}: {bytes(operation.response)!r}"
+
+
+def _is_withheld_from_former_member(ledger: ExportedLedger, operation: Operation) -> bool:
+    """A removed member may download a version only if it has an entry in the step that produced it."""
+    request, step = operation.request, max(0, operation.request.number - 1)
+    return (
+        (request.kind, operation.status_code) == ("weights", HTTPStatus.FORBIDDEN)
+        and any(change.member_id == request.client for _, change in ledger.select_changes(MemberRemoved))
+        and not ledger.entry_counts[step : step + 1, ledger.member_indexes[request.client]].any()
+    )
 
 
 def _is_correct_balance(ledger: ExportedLedger, version: int, member_id: str, totals: schemas.Totals) -> bool:
