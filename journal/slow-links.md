@@ -49,9 +49,11 @@ These are single runs with 48 protected members, Reno and emulated links, on fiv
 | Without the free 10 s, charging round trips above about 3 s | 1% | 40 | 1.58 | 3.7 |
 | With them | 1% | 40 | 0.77 | 6.5 |
 | This design, which charges whole visits above about 2.3 s | 1% | 180 | 1.34 | 9.6 |
+| This design, with BBR selected on the agents' links, on an idle machine | 1% | 40 | 2.70 | 1.0 |
 
+The last run was valid, and skipped no member. The following concerns the runs with Reno.
 No visit of that member was late with this design, and the runs with loss are invalid because it is skipped as `slow_nodes`. The first 40 s are the worst: the member has no period yet, and its debt is still free.
-In the last run, steps waited for it for 10% of the time after that, in two visits of 16 quotas each among 243 steps. The others ran at 1.6 steps/s between its visits, because the machine was busier than in the runs without loss.
+In the run of 180 s, steps waited for it for 10% of the time after that, in two visits of 16 quotas each among 243 steps. The others ran at 1.6 steps/s between its visits, because the machine was busier than in the runs without loss.
 The longest gap is now one transfer of the whole model.
 
 The straggler model has no transfers, and gives the same rates as release 0.5.0 for `single-node.toml` and `2000-members.toml` with seeds 1 to 3.

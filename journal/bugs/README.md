@@ -241,6 +241,7 @@ The [README](../../README.md#known-issues) lists those that are still open.
 - [A resumption ran fewer than 200 steps](short-resumption.md)
 - [A node on a slow link or a slow disk never trained](slow-link-never-gets-model.md)
 - [The largest members of a small protected cooperative never caught up](small-cooperative-never-caught-up.md)
+- [One member's stalling disk stalled all steps for most of the time](stalling-disk-stalls-steps.md)
 - [An unexpected error in an upload stopped all commits](unexpected-upload-error-stops-commits.md)
 - [A replica did not log a changed pause reason](unlogged-pause-reason.md)
 - [Nearby members got periods, and a distant standby counted as slow](wrong-distances.md)

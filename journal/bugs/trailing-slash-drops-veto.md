@@ -6,4 +6,6 @@
 
 **Cause and fix.** Starlette redirects such paths by default. That is now off, and the answer is a 404 problem.
 
+**What failed.** Turning the redirect off also removed that of `/dashboard`, which now has a route of its own.
+
 **Test.** `test_path_with_a_trailing_slash_gets_a_problem_instead_of_a_redirect`.
