@@ -49,7 +49,10 @@ def check_member(cluster, member_id, rules, start_step):
         for entry in *applied[:2], *[entry for entry in visited if entry.status == "vetoed"][:1]:
             checks = verify_entry(client, member_id, entry.step, configs)
             assert {check.status for check in checks} == {"ok"}, checks
-        assert held_out.gains[rules[0].skill] == sum(sum(entry.skill_gains[:1]) for entry in entries) != 0
+        # The refused edit has saved its unprojected rules, whose gains are not held out.
+        version = client.get_profile(member_id).version
+        gains = [sum(entry.skill_gains[:1]) for entry in entries if entry.profile_version == version]
+        assert held_out.gains[rules[0].skill] == sum(gains) != 0
         preview = preview_draft(client, create_draft(client, member_id), configs, 8)
         assert preview.vetoed_count < preview.evaluated_count and preview.held_out_gains[rules[0].skill]
 
