@@ -50,6 +50,7 @@ A length therefore no longer needs the support of the scores: twelve times the t
 **Suspicion** has three sources. A discount that starts late shows that the member's earlier samples were probably as wrong as the later ones. A constant one shows nothing, and neither does one that has ended. A task that is supplied but stays unlearned has wrong labels, which the label test cannot see.
 In a classification model's first 200 steps, that test has hardly started. A suspected member is paid by its score, relative to the band from 60 to 80% of all members.
 Clearly helpful updates clear it, unless its own recorded task is the unlearned one.
+An unlearned task counts only as that band's rate rises from 1.25 to 2 times the typical noise, because [overfitting looks the same](bugs/overfitting-pays-one-member.md) in the held-out losses.
 
 Our first version also suspected every member with negative scores while a task was unlearned. It paid the honest pair embeddings nothing beside a task of random labels, whose loss stayed at 1.00 to 1.01 of the untrained one.
 Random tags raise their task's loss to 1.03 to 1.06 of it. So with task heads, clearly negative scores now clear a member too, unless some task has become worse than untrained.

@@ -182,6 +182,7 @@ The [README](../../README.md#known-issues) lists those that are still open.
 - [Other distant members' vetoes lowered a distant member's pay](others-vetoes-lowered-distant-pay.md)
 - [An outage changed the ratio of two online members' pay](outage-changed-online-members-ratio.md)
 - [The member that stayed online in an outage earned less than the others](outage-underpaid-online-member.md)
+- [An overfitted model paid one of two honest members nothing](overfitting-pays-one-member.md)
 - [Partly wrong labels were paid, and a joiner's new labels were discounted](partly-wrong-labels-paid.md)
 - [A paused month ignored the pay rules in force](paused-month-ignored-pay-rules.md)
 - [The pay limits overpay some strategies, and underpay some honest members](pay-limits-miss-cases.md)

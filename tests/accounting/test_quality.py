@@ -155,6 +155,16 @@ def test_negative_scores_do_not_clear_a_member_while_a_task_is_worse_than_untrai
     assert compute_relative_pay(month, model_tasks=replace(UNLEARNED_TAGS, harm=1000)) == [100] * 5 + [0]
 
 
+@pytest.mark.parametrize("is_recorded", [False, True])
+@pytest.mark.parametrize("seed", range(8))
+def test_overfitted_tasks_are_no_evidence_against_a_member_while_nobody_helps(seed, is_recorded):
+    """The ratios of rates and noise are those of two honest members with 200 rows each."""
+    month = create_noisy_steps([0, -300], 1000, seed=seed)
+    overfitted = replace(SHARED_HEAD, suspicions=dict.fromkeys(SHARED_HEAD.suspicions, 1000), harm=1000)
+    rules = record_task([1]) if is_recorded else None
+    assert compute_relative_pay(month, model_tasks=overfitted, pay_rules=rules) == [100, 100]
+
+
 def measure_constant_losses(end_step, ratio, model=None, unsupplied_steps=()):
     """The first task has ratio times its untrained loss, and the others have half of theirs."""
     control = MemoryLedger().control

@@ -104,7 +104,8 @@ def test_converged_and_paused_months_pay_and_explain_the_whole_revenue(cluster, 
     assert converged.end_step - converged.start_step >= 200
     assert paused.start_step == paused.end_step
     assert paused.amounts == converged.amounts
-    assert sum(paused.amounts.values()) == REVENUE_CENTS and min(paused.amounts.values()) > 0
+    assert sum(paused.amounts.values()) == REVENUE_CENTS
+    assert min(paused.amounts.values()) > REVENUE_CENTS // 4
     for settlement in settlements:
         output = run_guildhall("explain", "--member", "member-1", "--month", settlement.month).stdout
         text = " ".join(output.split())

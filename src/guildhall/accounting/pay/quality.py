@@ -10,6 +10,8 @@ from collections.abc import Mapping, Sequence
 from fractions import Fraction
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from guildhall.accounting.control.pay_rules import VerifiedData
 from guildhall.accounting.pay.band_means import compute_band_mean, compute_median_deviation
 from guildhall.accounting.pay.month_totals import MonthTotals
@@ -37,6 +39,8 @@ HEAVY_DISCOUNT_RANGE = (250, 600)
 NET_SCORE_RANGE = (300, 600)
 # The same for an unlearned task, which need not be the member's. Honest slow tasks have reached 200 to 400.
 OTHER_TASK_NET_SCORE_RANGE = (130, 250)
+# An unlearned task is evidence as the reference rate rises between these fractions of the typical noise.
+REFERENCE_SIGNAL_RANGE = (1250, 2000)
 # A member's samples count less if its relative norm is below this fraction of the lowest ordinary one.
 MIN_NORM_FRACTION = Fraction(1, 5)
 
@@ -78,6 +82,11 @@ def measure_qualities(
     )
     rates = _measure_rates(members, total_score)
     reference_rate = compute_band_mean(rates.rates, _count_votes(members), first_tenth=6)
+    # Overfitting raises the held-out losses too, but then no member's updates clearly help.
+    typical_noise = max(1, compute_band_mean(rates.noises, _count_votes(members)))
+    task_factor = compute_ramp(SCALE * reference_rate // typical_noise, *REFERENCE_SIGNAL_RANGE)
+    suspicions = {name: int(task_factor * each) for name, each in model_tasks.suspicions.items()}
+    model_tasks = replace(model_tasks, suspicions=suspicions)
     groups: defaultdict[str, dict[str, MemberTotals]] = defaultdict(dict)
     has_one_task = len(model_tasks.suspicions) == 1
     for member_id, member in members.items():

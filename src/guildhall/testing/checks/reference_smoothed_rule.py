@@ -139,6 +139,8 @@ class _Scores:
                 4000 * spread // math.isqrt(1000 * max(1000, pooled.applied_weight[key] // 1000))
             )
         self._reference = average_band(self._rates, applied, 60)
+        signal = _ramp(1000 * self._reference // (average_band(self._noises, applied, 40) or 1), 1250, 2000)
+        self._suspicions = {task: int(signal * each) for task, each in self._suspicions.items()}
         self._measure_group = functools.cache(self._compute_group_terms)
         self._find_low_norm = functools.cache(self._compute_low_norm)
         self._month_sums: dict[int, MonthSums] = {}
