@@ -6,7 +6,6 @@ from http import HTTPStatus
 import numpy as np
 
 from guildhall import schemas
-from guildhall.accounting.control.events import MemberRemoved
 from guildhall.accounting.entries import Status
 from guildhall.testing.checks.evidence import Check, Evidence, find_regressions
 from guildhall.testing.checks.ledger import ExportedLedger
@@ -88,18 +87,38 @@ def check_servers_have_no_internal_errors(evidence: Evidence) -> Iterator[str]:
     for operation in evidence.operations:
         is_internal_error = operation.status_code == HTTPStatus.INTERNAL_SERVER_ERROR
         is_valid_read = operation.request.kind not in ("edit", "payout", "settle", "step")
-        is_valid_read &= not _is_withheld_from_former_member(evidence.ledger, operation)
+        is_valid_read &= not _is_withheld_from_former_member(evidence, operation)
         if is_internal_error or (is_valid_read and operation.is_final and not operation.is_success):
             yield f"{operation} has status_code={operation.status_code}: {bytes(operation.response)!r}"
 
 
-def _is_withheld_from_former_member(ledger: ExportedLedger, operation: Operation) -> bool:
+def _is_withheld_from_former_member(evidence: Evidence, operation: Operation) -> bool:
     """A removed member may download a version only if it has an entry in the step that produced it."""
-    request, step = operation.request, max(0, operation.request.number - 1)
+    ledger, request, step = evidence.ledger, operation.request, max(0, operation.request.number - 1)
     return (
         (request.kind, operation.status_code) == ("weights", HTTPStatus.FORBIDDEN)
-        and any(change.member_id == request.client for _, change in ledger.select_changes(MemberRemoved))
+        and _may_be_removed(evidence, operation)
         and not ledger.entry_counts[step : step + 1, ledger.member_indexes[request.client]].any()
+    )
+
+
+def _may_be_removed(evidence: Evidence, operation: Operation) -> bool:
+    """Return whether a removal of its client began before operation ended, and no admission had undone it."""
+    changes = [
+        each
+        for each in evidence.select_operations("admit", "remove")
+        if each.request.member_id == operation.request.client
+    ]
+    admission_times = [
+        each.invocation_time
+        for each in changes
+        if each.request.kind == "admit" and each.is_success and each.response_time < operation.invocation_time
+    ]
+    return any(
+        each.request.kind == "remove"
+        and each.invocation_time < operation.response_time
+        and each.response_time >= max(admission_times, default=-np.inf)
+        for each in changes
     )
 
 
