@@ -10,6 +10,6 @@
 
 **What failed.** The sign of the reference rate does not tell overfitting: it was positive in most runs. The sampled earlier steps do not reach back to the best version either.
 
-**Cost.** A whole task of random labels goes undetected while no member's updates clearly help. A task that overfits while others still improve remains suspected.
+**Cost.** A whole task of random labels goes undetected while the clearly helpful members have less than 20 to 40% of the samples, as an independent reviewer (a model) pointed out. The range of 1.25 to 2 rests on those eleven runs alone. A task that overfits while others still improve remains suspected.
 
 **Test.** `test_overfitted_tasks_are_no_evidence_against_a_member_while_nobody_helps`.

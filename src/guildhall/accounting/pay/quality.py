@@ -82,7 +82,7 @@ def measure_qualities(
     )
     rates = _measure_rates(members, total_score)
     reference_rate = compute_band_mean(rates.rates, _count_votes(members), first_tenth=6)
-    # Overfitting raises the held-out losses too, but then no member's updates clearly help.
+    # Overfitting raises the held-out losses too, but then reference_rate does not clearly exceed the noise.
     typical_noise = max(1, compute_band_mean(rates.noises, _count_votes(members)))
     task_factor = compute_ramp(SCALE * reference_rate // typical_noise, *REFERENCE_SIGNAL_RANGE)
     suspicions = {name: int(task_factor * each) for name, each in model_tasks.suspicions.items()}
